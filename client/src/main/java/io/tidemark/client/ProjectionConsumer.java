@@ -77,20 +77,21 @@ final class ProjectionConsumer {
     return consumer.filter(found -> found.state() == ConsumerInfo.State.REGISTERED || !options.evictable());
   }
 
-  /** State of the matching records must never be restored by a reader with another filter. */
-  private void requireQualifiedKind(Response.LogLocation location) {
+  /** State of the matching records must never be restored by a reader with another filter. Returns the filter. */
+  private RecordFilter requireQualifiedKind(Response.LogLocation location) {
     RecordFilter filter =
         calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class)
             .consumer().map(ConsumerInfo::filter).orElse(RecordFilter.ALL);
     if (!filter.matchesAll() && !(ShardNames.isShard(options.consumerName())
-        && options.snapshotKind().endsWith(filter.qualifySnapshotKind("-").substring(1)))) {
+        && options.snapshotKind().equals(filter.qualifySnapshotKind(options.snapshotKind())))) {
       throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(options.consumerName())
           + " reads only " + filter + "; register it with at least one shard, and use ShardedProjectionRunner");
     }
+    return filter;
   }
 
   private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
-    requireQualifiedKind(location);
+    RecordFilter filter = requireQualifiedKind(location);
     boolean wasHolder = epoch != 0;
     try {
       // The offset is that of a listed snapshot, or ProjectionHistory has verified it.
@@ -111,7 +112,8 @@ final class ProjectionConsumer {
     epoch = 0;
     Command open = new ConsumerCommand.OpenConsumer(options.consumerName(),
         Optional.of(new ConsumerCommand.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner(),
-            Optional.of(checkpointOffset))));
+            Optional.of(checkpointOffset))),
+        filter);
     ConsumerInfo consumer = calls.commitCommand(location, open, ConsumerResponse.ConsumerResult.class).consumer();
     if (consumer.evictable() != options.evictable() || !consumer.snapshotKind().equals(options.snapshotKind())) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "consumer " + Names.quote(consumer.name())

@@ -3,6 +3,8 @@ package io.tidemark.client;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.ShardNames;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
@@ -171,6 +173,16 @@ public final class ReadOptions {
     boolean isBareOffset = fromOffset > 0 && spec.leaderEpochId() == 0 && !PositionToken.ANY.equals(token);
     return LogReader.open(client, location, isBareOffset ? spec.withBareOffset() : spec, consumerEpoch, search, memory,
         onClose);
+  }
+
+  /** Takes a new epoch of the consumer. The caller reads with the filter of the result. */
+  ConsumerInfo openConsumer(BlockingClient client, Response.LogLocation location) {
+    String name = getConsumerName();
+    RecordFilter shardFilter = !ShardNames.isShard(name) ? RecordFilter.ALL
+        : requireConsumer(client.queryLog(location, new Query.FindStart(name), ConsumerResponse.StartPoint.class),
+            location, name).filter();
+    return client.commitCommand(location, new ConsumerCommand.OpenConsumer(name, Optional.empty(), shardFilter),
+        ConsumerResponse.ConsumerResult.class).consumer();
   }
 
   static ConsumerInfo requireConsumer(ConsumerResponse.StartPoint start, Response.LogLocation location, String name) {

@@ -55,6 +55,8 @@ public final class ShardedConsumer implements AutoCloseable {
   private final ReadOptions options;
   private final List<Response.LogLocation> partitions;
   private final boolean hasKeyShards;
+  /** The registered filter of the first key shard when this instance joined. */
+  private final RecordFilter firstFilter;
   private final int shardsPerPartition;
   private final ShardMembership membership;
   private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
@@ -74,6 +76,7 @@ public final class ShardedConsumer implements AutoCloseable {
       ReadOptions.requireConsumer(findStart(name), partitions.get(0), name);
     }
     hasKeyShards = firstShard.isPresent();
+    firstFilter = firstShard.map(ConsumerInfo::filter).orElse(RecordFilter.ALL);
     shardsPerPartition = firstShard.map(shard -> shard.filter().shardCount()).orElse(1);
     membership = new ShardMembership(client.async, partitions.get(0), name, shardsPerPartition * partitions.size());
   }
@@ -173,8 +176,10 @@ public final class ShardedConsumer implements AutoCloseable {
         closeReader();
         Response.LogLocation location = partitions.get(index / shardsPerPartition);
         String name = options.getConsumerName();
-        var open = new ConsumerCommand.OpenConsumer(
-            hasKeyShards ? ShardNames.formatName(name, index % shardsPerPartition) : name);
+        int keyShard = index % shardsPerPartition;
+        var open = !hasKeyShards ? new ConsumerCommand.OpenConsumer(name)
+            : new ConsumerCommand.OpenConsumer(ShardNames.formatName(name, keyShard), Optional.empty(),
+                firstFilter.withShard(keyShard, shardsPerPartition));
         ConsumerInfo consumer = client.commitCommand(location, open, ConsumerResponse.ConsumerResult.class).consumer();
         shards.put(index, new Shard(consumer, new CheckpointWriter(client.async, location, consumer)));
       }

@@ -6,9 +6,6 @@ import io.tidemark.client.internal.CheckpointWriter;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
-import io.tidemark.protocol.message.Command;
-import io.tidemark.protocol.message.ConsumerCommand;
-import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
@@ -121,10 +118,9 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Like {@link #openConsumer(String, String)}, with options that start with {@link ReadOptions#fromCheckpoint}. */
   public LogConsumer openConsumer(String logName, ReadOptions options) {
-    Command command = new ConsumerCommand.OpenConsumer(options.getConsumerName());
     Response.LogLocation location = client.resolveLog(logName);
     return resumeConsumer(location,
-        client.commitCommand(location, command, ConsumerResponse.ConsumerResult.class).consumer(),
+        options.openConsumer(client, location),
         options);
   }
 
@@ -163,10 +159,9 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Like {@link #openConsumer(String, ReadOptions)}, for one instance that takes over all partitions of a log. */
   public PartitionedReader openPartitionedConsumer(String logName, ReadOptions options) {
-    Command command = new ConsumerCommand.OpenConsumer(options.getConsumerName());
     return PartitionedReader.open(client, logName, (reader, location) -> reader.addConsumer(
         Partitions.findIndex(location.name()).orElse(0), resumeConsumer(location,
-            client.commitCommand(location, command, ConsumerResponse.ConsumerResult.class).consumer(), options,
+            options.openConsumer(client, location), options,
             reader.getMemory())));
   }
 

@@ -1,6 +1,7 @@
 package io.tidemark.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.ClientOptions;
@@ -17,6 +18,7 @@ import io.tidemark.client.ShardedConsumer;
 import io.tidemark.client.ShardedProjectionRunner;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.protocol.record.Compression;
@@ -96,7 +98,7 @@ class FiltersAndShardsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 4", "4, 0"})
+  @CsvSource({"0, 4", "4, 0", "2, 2"})
   void movesShardsToAnotherInstanceAndBackWithUncheckpointedRecords(int partitionCount, int shardCount)
       throws Exception {
     String name = partitionCount == 0 ? logName : logName + "-partitioned";
@@ -127,6 +129,25 @@ class FiltersAndShardsTest {
     assertThat(processed).doesNotHaveDuplicates();
     admin.unregisterConsumer(name, "indexer");
     assertThat(admin.listConsumers(partitionNames.get(0))).isEmpty();
+  }
+
+  @Test
+  void stopsAnInstanceThatOutlivesItsShardCount() throws Exception {
+    admin.registerConsumer(logName, ConsumerRegistration.fromFloor("indexer").withShardCount(2));
+    try (ShardedConsumer consumer = client.joinConsumer(logName, "indexer")) {
+      TestCluster.waitUntil("all shards",
+          () -> consumer.poll(POLL_TIMEOUT).isEmpty() && consumer.listShards().size() == 2);
+      admin.unregisterConsumer(logName, "indexer");
+      admin.registerConsumer(logName, ConsumerRegistration.fromFloor("indexer").withShardCount(4));
+      appendRecords(client, logName);
+
+      assertThatThrownBy(() -> TestCluster.waitUntil("a refusal", () -> {
+        consumer.poll(POLL_TIMEOUT);
+        consumer.checkpoint();
+        return admin.listConsumers(logName).get(0).checkpointOffset() > 0;
+      })).isInstanceOf(TidemarkException.class).hasMessageContaining("shard 0/4");
+    }
+    assertThat(admin.listConsumers(logName)).allMatch(shard -> shard.checkpointOffset() == 0);
   }
 
   @Test

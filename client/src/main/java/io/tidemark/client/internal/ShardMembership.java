@@ -67,7 +67,7 @@ public final class ShardMembership {
   /** Releases all shards. The result never fails, because the lease expires anyway. */
   public synchronized CompletableFuture<Response> leave() {
     hasLeft = true;
-    return sendRenewal(0, List.of()).exceptionally(ignored -> Response.DONE);
+    return sendRenewal(List.of()).exceptionally(ignored -> Response.DONE);
   }
 
   private void expireLease() {
@@ -87,14 +87,14 @@ public final class ShardMembership {
     if (sendNanos - lastUseNanos > MAX_IDLE_NANOS) {
       handleResponse(Response.DONE, sendNanos);
     } else {
-      sendRenewal(shardCount, Stream.concat(heldShards.stream(), assignment.shards().stream()).distinct().toList())
+      sendRenewal(Stream.concat(heldShards.stream(), assignment.shards().stream()).distinct().toList())
           .exceptionally(Failures::unwrapFailure).thenAccept(response -> handleResponse(response, sendNanos));
     }
   }
 
-  private CompletableFuture<Response> sendRenewal(int count, List<Integer> shards) {
+  private CompletableFuture<Response> sendRenewal(List<Integer> shards) {
     return client.callLeader(location,
-        new LogRequest.RenewShards(location.logId(), consumerName, instanceId, sequence++, count, shards),
+        new LogRequest.RenewShards(location.logId(), consumerName, instanceId, sequence++, shardCount, shards, hasLeft),
         RENEWAL_TIMEOUT);
   }
 

@@ -16,6 +16,7 @@ import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.RecordFilter;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Applies the commands that change consumers. Each method validates before its first change. */
 record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
@@ -254,10 +255,11 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
 
   static Response.Eviction previewEviction(RetentionData data, ConsumerRecord consumer, LogExtent extent,
       int formatVersion) {
-    long limit = Math.min(extent.getEndOffset(), data.computeSafeLimit(other -> other.name().equals(consumer.name())));
+    Predicate<ConsumerRecord> isEvicted = other -> other.name().equals(consumer.name())
+        || ShardNames.getConsumerName(other.name()).equals(consumer.name());
+    long limit = Math.min(extent.getEndOffset(), data.computeSafeLimit(isEvicted));
     // Under pressure, the next cut also evicts the evictable consumers that this one has shielded.
-    long cutLimit = Math.min(extent.getEndOffset(),
-        data.computeSafeLimit(other -> other.evictable() || other.name().equals(consumer.name())));
+    long cutLimit = Math.min(extent.getEndOffset(), data.computeSafeLimit(isEvicted.or(ConsumerRecord::evictable)));
     return new Response.Eviction(consumer.toInfo(extent, data.originTimeMillis), 0, limit,
         extent.estimateBytesFrom(data.getSafeLimit()) - extent.estimateBytesFrom(limit),
         data.snapshots.findRestorable(consumer.snapshotKind(), snapshot -> snapshot.offset() >= cutLimit

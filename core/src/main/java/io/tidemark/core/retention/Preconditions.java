@@ -5,13 +5,16 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Precondition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -60,13 +63,54 @@ public final class Preconditions {
     } catch (RefusedException e) {
       return e.getFailure();
     }
-    // The first shard stands for the consumer, in the precondition and in the response.
-    Response response = applyUnlessStale(retention, entry, request.withCommand(commands.getFirst()));
-    if (!(response instanceof Failure)) {
-      LogRequest.Control forced = request.withPrecondition(Optional.of(Precondition.FORCED));
-      commands.stream().skip(1).forEach(next -> applyUnlessStale(retention, entry, forced.withCommand(next)));
+    ShardSet shards = ShardSet.findShards(data, getConsumerName(command));
+    return shards.shards().isEmpty() || commands.getFirst().equals(command)
+        ? applyAll(retention, entry, request, commands)
+        : applyToShards(retention, entry, request, shards, commands);
+  }
+
+  /** Checks the precondition against all shards before it changes any, and answers for them as one consumer. */
+  private Response applyToShards(RetentionState retention, EntryHeader entry, LogRequest.Control request,
+      ShardSet shards, List<? extends Command> commands) {
+    RetentionData data = retention.getData();
+    ConsumerRecord firstShard = Objects.requireNonNull(data.consumers.get(getConsumerName(commands.getFirst())));
+    Optional<Failure> failure = isForced(request) ? Optional.empty()
+        : checkConsumer(data, shards.createSummary(firstShard), request);
+    if (failure.isPresent()) {
+      return failure.get();
+    }
+    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset());
+    Response.Eviction preview =
+        ConsumerCommands.previewEviction(data, shards.createSummary().orElseThrow(), extent, data.formatVersion);
+    Response response =
+        applyAll(retention, entry, request.withPrecondition(Optional.of(Precondition.FORCED)), commands);
+    if (response instanceof Response.Eviction eviction) {
+      return new Response.Eviction(
+          ShardSet.findConsumer(data, shards.name()).orElseThrow().toInfo(extent, data.originTimeMillis),
+          eviction.decisionId(), preview.safeLimitOffset(), preview.releasedBytes(), eviction.snapshot());
     }
     return response;
+  }
+
+  /** Stops at the first failure. Otherwise a {@link ConsumerResponse.ConsumerResult} describes the named consumer. */
+  private Response applyAll(RetentionState retention, EntryHeader entry, LogRequest.Control request,
+      List<? extends Command> commands) {
+    List<Response> responses = new ArrayList<>();
+    for (Command command : commands) {
+      responses.add(applyUnlessStale(retention, entry, request.withCommand(command)));
+      if (responses.getLast() instanceof Failure failure) {
+        return failure;
+      }
+    }
+    RetentionData data = retention.getData();
+    return responses.getFirst() instanceof ConsumerResponse.ConsumerResult
+        ? ShardSet.findShards(data, getConsumerName(request.command())).createSummary()
+            .map(summary -> ConsumerCommands.createResult(data, entry, summary)).orElse(responses.getFirst())
+        : responses.getFirst();
+  }
+
+  private static boolean isForced(LogRequest.Control request) {
+    return request.precondition().filter(Precondition::isForced).isPresent();
   }
 
   private Response applyUnlessStale(RetentionState retention, EntryHeader entry, LogRequest.Control request) {
@@ -74,7 +118,7 @@ public final class Preconditions {
     var command = (Command.RetentionCommand) request.command();
     String name = getConsumerName(command);
     ConsumerRecord previous = data.consumers.get(name);
-    if (request.precondition().filter(Precondition::isForced).isEmpty()) {
+    if (!isForced(request)) {
       Optional<Failure> failure = previous == null ? checkSettings(request) : checkConsumer(data, previous, request);
       if (failure.isPresent()) {
         return failure.get();

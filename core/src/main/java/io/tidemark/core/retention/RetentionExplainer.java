@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
@@ -45,7 +46,9 @@ public final class RetentionExplainer {
   /** Returns the {@link Response.Eviction} that evicting a consumer would give, or the {@link Failure}. */
   public Response previewEviction(String name) {
     try {
-      ConsumerRecord consumer = ConsumerCommands.requireRegistered(data, name);
+      ConsumerRecord consumer = ShardSet.findConsumer(data, name).filter(ConsumerRecord::isRegistered)
+          .orElseGet(() -> ConsumerCommands.requireRegistered(data,
+              data.consumers.containsKey(ShardNames.formatName(name, 0)) ? ShardNames.formatName(name, 0) : name));
       Response.Eviction preview = ConsumerCommands.previewEviction(data, consumer, extent, FormatVersion.CURRENT);
       return new Response.Eviction(describeConsumer(consumer), 0, preview.safeLimitOffset(), preview.releasedBytes(),
           preview.snapshot());

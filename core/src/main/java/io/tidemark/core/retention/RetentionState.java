@@ -129,13 +129,16 @@ public final class RetentionState {
     if (request.declarersDigest() == 0 || data.formatVersion < FormatVersion.V2) {
       return Optional.empty();
     }
-    String kind = request.getDeclaredKind();
+    Set<String> kinds = request.listDeclaredKinds(
+        name -> Optional.ofNullable(data.consumers.get(name)).map(ConsumerRecord::filter));
     long digest = LogRequest.Control.computeDeclarersDigest(
-        data.consumers.values().stream().filter(found -> found.snapshotKind().equals(kind)).map(ConsumerRecord::name));
+        data.consumers.values().stream().filter(found -> kinds.contains(found.snapshotKind()))
+            .map(ConsumerRecord::name));
     return digest == request.declarersDigest()
         ? Optional.empty()
         : Optional.of(Failure.of(ErrorCode.OVERLOADED,
-            "the consumers with snapshot kind '" + kind + "' changed during this command; retry it"));
+            "the consumers with snapshot kind '" + request.getDeclaredKind()
+                + "' changed during this command; retry it"));
   }
 
   /** Adds the decision that deleted a session name, and returns its id. Its type is one that every client decodes. */
@@ -293,7 +296,7 @@ public final class RetentionState {
     if (data.deleted) {
       return createDeletedFailure();
     }
-    Optional<ConsumerRecord> consumer = Optional.ofNullable(data.consumers.get(consumerName));
+    Optional<ConsumerRecord> consumer = ShardSet.findConsumer(data, consumerName);
     return new ConsumerResponse.StartPoint(consumer.map(found -> found.toInfo(extent, data.originTimeMillis)),
         data.floorOffset,
         data.snapshots.findRestorable(consumer.map(ConsumerRecord::snapshotKind).orElse("")),

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 
 /** Turns a command on a sharded consumer into one for each shard that it changes. Each shard is a consumer. */
 record ShardCommands(RetentionData data) {
@@ -23,6 +22,7 @@ record ShardCommands(RetentionData data) {
   List<? extends Command> expandCommand(Command command) {
     return switch (command) {
       case ConsumerCommand.RegisterConsumer register -> expandRegistration(register);
+      case ConsumerCommand.OpenConsumer open -> List.of(checkOpening(open));
       case ConsumerCommand.UnregisterConsumer(String name) when ShardNames.isShard(name) ->
           throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
               Names.quote(name) + " is a shard; unregister its consumer, which removes all shards");
@@ -51,7 +51,7 @@ record ShardCommands(RetentionData data) {
     String name = command.name();
     ConsumerRecord existing = data.consumers.get(name);
     if (existing != null && ShardNames.isShard(name)) {
-      return List.of(createRegistration(command, name, existing.filter(), command.snapshotKind()));
+      return List.of(createRegistration(command, name, existing.filter()));
     }
     RefusedException.validateName("consumer name", name);
     RecordFilter filter = RefusedException.validateInput(command.filter()::requireValid);
@@ -68,8 +68,7 @@ record ShardCommands(RetentionData data) {
           + " shards; unregister it to change their number or filter");
     }
     if (shardCount == 0) {
-      return List.of(filter.matchesAll() ? command
-          : createRegistration(command, name, filter, filter.qualifySnapshotKind(command.snapshotKind())));
+      return List.of(filter.matchesAll() ? command : createRegistration(command, name, filter));
     }
     int maxCount = Math.min(ConsumerCommands.MAX_CONSUMER_COUNT - data.consumers.size() + shards.size(),
         command.snapshotKind().isEmpty() ? shardCount : SnapshotCommands.MAX_KIND_COUNT);
@@ -79,25 +78,40 @@ record ShardCommands(RetentionData data) {
     }
     List<Command> commands = new ArrayList<>();
     for (int index = 0; index < shardCount; index++) {
-      RecordFilter shardFilter = filter.withShard(index, shardCount);
-      String kind = shardFilter.qualifySnapshotKind(command.snapshotKind());
       if (shards.isEmpty() || !shards.get(index).isRegistered()) {
-        commands.add(createRegistration(command, ShardNames.formatName(name, index), shardFilter,
-            kind.isEmpty() ? kind : SnapshotCommands.validateKind(kind)));
+        commands
+            .add(createRegistration(command, ShardNames.formatName(name, index), filter.withShard(index, shardCount)));
       }
     }
     return commands;
   }
 
-  private static Command createRegistration(ConsumerCommand.RegisterConsumer command, String name, RecordFilter filter,
-      String snapshotKind) {
-    return new ConsumerCommand.RegisterConsumer(name, command.fromOffset(), command.evictable(), snapshotKind,
-        command.owner(), Optional.empty(), filter, 0);
+  private static Command createRegistration(ConsumerCommand.RegisterConsumer command, String name,
+      RecordFilter filter) {
+    return new ConsumerCommand.RegisterConsumer(name, command.fromOffset(), command.evictable(),
+        qualifyKind(filter, command.snapshotKind()), command.owner(), Optional.empty(), filter, 0);
+  }
+
+  private Command checkOpening(ConsumerCommand.OpenConsumer command) {
+    ConsumerRecord consumer = data.consumers.get(command.name());
+    if (consumer == null) {
+      return command;
+    }
+    if (ShardNames.isShard(command.name()) && !consumer.filter().equals(command.shardFilter())) {
+      throw new RefusedException(ErrorCode.CONDITION_FAILED, "consumer " + Names.quote(command.name())
+          + " is registered with the filter [" + consumer.filter() + "], which this instance does not read with; "
+          + "join the consumer again");
+    }
+    return new ConsumerCommand.OpenConsumer(command.name(),
+        command.options().map(options -> new ConsumerCommand.ConsumerOptions(options.evictable(),
+            qualifyKind(consumer.filter(), options.snapshotKind()), options.owner(), options.maxCheckpointOffset())));
+  }
+
+  private static String qualifyKind(RecordFilter filter, String kind) {
+    return kind.isEmpty() ? kind : SnapshotCommands.validateKind(filter.qualifySnapshotKind(kind));
   }
 
   private List<ConsumerRecord> listShards(String name) {
-    return IntStream.range(0, RecordFilter.MAX_SHARD_COUNT)
-        .mapToObj(index -> Optional.ofNullable(data.consumers.get(ShardNames.formatName(name, index))))
-        .takeWhile(Optional::isPresent).map(Optional::orElseThrow).toList();
+    return ShardSet.findShards(data, name).shards();
   }
 }

@@ -34,7 +34,10 @@ public final class ShardCoordinator {
 
   private record Group(long creationNanos, Map<Long, Instance> instances) {}
 
-  private final Map<String, Group> groups = new HashMap<>();
+  /** An instance of an earlier registration, which cannot open any shard, must not be counted. */
+  private record GroupKey(String consumerName, int shardCount) {}
+
+  private final Map<GroupKey, Group> groups = new HashMap<>();
   private long term;
 
   /** Answers an instance, as the leader of {@code leaderTerm}. */
@@ -46,7 +49,8 @@ public final class ShardCoordinator {
           + " name, and shardCount=" + shardCount + " must exceed each held shard and be at most " + MAX_SHARD_COUNT);
     }
     removeExpiredInstances(leaderTerm, nowNanos);
-    Group group = groups.computeIfAbsent(request.consumerName(), _ -> new Group(nowNanos, new LinkedHashMap<>()));
+    Group group = groups.computeIfAbsent(new GroupKey(request.consumerName(), shardCount),
+        _ -> new Group(nowNanos, new LinkedHashMap<>()));
     if (!group.instances().containsKey(request.instanceId())
         && groups.values().stream().mapToInt(other -> other.instances().size()).sum() >= MAX_INSTANCE_COUNT) {
       return Failure.of(ErrorCode.LIMIT_EXCEEDED, "the log's consumers have " + MAX_INSTANCE_COUNT + " instances");
@@ -57,7 +61,7 @@ public final class ShardCoordinator {
     }
     instance.sequence = request.sequence();
     instance.renewalNanos = nowNanos;
-    instance.hasLeft = shardCount == 0;
+    instance.hasLeft = request.isLeaving();
     instance.shards.clear();
     request.heldShards().forEach(instance.shards::set);
     List<Integer> assigned = instance.hasLeft ? List.of()

@@ -43,9 +43,17 @@ public sealed interface ConsumerCommand extends Command.RetentionCommand {
    * Takes a new epoch, which fences the previous instance. Answered with {@link ConsumerResponse.ConsumerResult}.
    *
    * @param options replace those of the registration; a log of format 1 ignores them
+   * @param shardFilter the filter with which the sender will read a shard. It must be the registered one, so that no
+   *        epoch lets it checkpoint past records that it has not read. Other consumers ignore it
    */
   @WireTag(11)
-  record OpenConsumer(String name, Optional<ConsumerOptions> options) implements ConsumerCommand {
+  record OpenConsumer(String name, Optional<ConsumerOptions> options, RecordFilter shardFilter)
+      implements
+        ConsumerCommand {
+    public OpenConsumer(String name, Optional<ConsumerOptions> options) {
+      this(name, options, RecordFilter.ALL);
+    }
+
     /** Keeps the options of the registration. */
     public OpenConsumer(String name) {
       this(name, Optional.empty());

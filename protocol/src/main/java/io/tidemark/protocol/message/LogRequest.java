@@ -2,6 +2,7 @@ package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.BatchCondition;
 import io.tidemark.protocol.model.NumberRange;
@@ -9,8 +10,11 @@ import io.tidemark.protocol.model.Precondition;
 import io.tidemark.protocol.model.RecordFilter;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -147,6 +151,24 @@ public sealed interface LogRequest extends Message
       return command instanceof ConsumerCommand.RegisterConsumer register ? register.snapshotKind() : "";
     }
 
+    /**
+     * Returns {@link #getDeclaredKind()} as the log stores it: qualified by the consumer's filter, once for each shard.
+     *
+     * @param findFilter returns the registered filter of a consumer
+     */
+    public Set<String> listDeclaredKinds(Function<String, Optional<RecordFilter>> findFilter) {
+      Stream<RecordFilter> filters = Stream.empty();
+      if (command instanceof ConsumerCommand.OpenConsumer open) {
+        filters = Stream.of(findFilter.apply(open.name()).orElse(RecordFilter.ALL));
+      } else if (command instanceof ConsumerCommand.RegisterConsumer register) {
+        filters = ShardNames.isShard(register.name())
+            ? Stream.of(findFilter.apply(register.name()).orElse(RecordFilter.ALL))
+            : register.filter().splitIntoShards(register.shardCount());
+      }
+      return filters.map(filter -> filter.qualifySnapshotKind(getDeclaredKind()))
+          .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
     /** Returns a nonzero digest of {@code consumerNames}, whatever their order. */
     public static long computeDeclarersDigest(Stream<String> consumerNames) {
       byte[] names = consumerNames.sorted().collect(Collectors.joining(" ")).getBytes(StandardCharsets.UTF_8);
@@ -189,12 +211,12 @@ public sealed interface LogRequest extends Message
    * An assignment decides only which instance should open a shard; the shard's epoch decides which may checkpoint.
    *
    * @param sequence increases with each request of the instance
-   * @param shardCount the number of shards to divide, or 0 if the instance leaves
+   * @param shardCount the number of shards to divide; only instances that agree on it share them
    * @param heldShards those that the instance reads, or was last assigned
    */
   @WireTag(243)
   record RenewShards(long logId, String consumerName, long instanceId, long sequence, int shardCount,
-      List<Integer> heldShards) implements LogRequest {}
+      List<Integer> heldShards, boolean isLeaving) implements LogRequest {}
 
   /** From a node to the leader of the metadata log, which answers as {@code request} specifies. */
   @WireTag(43)

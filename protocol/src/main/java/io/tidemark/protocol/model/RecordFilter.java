@@ -15,6 +15,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,13 @@ public record RecordFilter(Optional<byte[]> key, Optional<byte[]> keyPrefix, Map
     return new RecordFilter(key, keyPrefix, headerValues, count, List.copyOf(new TreeSet<>(indexes))).requireValid();
   }
 
+  /** Returns this filter for each of {@code count} shards, or only itself if no consumer can have that many. */
+  public Stream<RecordFilter> splitIntoShards(int count) {
+    return count < 1 || count > MAX_SHARD_COUNT ? Stream.of(this)
+        : IntStream.range(0, count)
+            .mapToObj(index -> new RecordFilter(key, keyPrefix, headerValues, count, List.of(index)));
+  }
+
   public boolean matchesAll() {
     return !hasContentCriteria() && shardCount == 0;
   }
@@ -82,14 +91,18 @@ public record RecordFilter(Optional<byte[]> key, Optional<byte[]> keyPrefix, Map
     return this;
   }
 
-  /** Returns the snapshot kind for state of the matching records, so that no other filter's reader restores it. */
+  /**
+   * Returns the snapshot kind for state of the matching records, so that no other filter's reader restores it. A
+   * {@code kind} that has this filter's suffix is returned unchanged.
+   */
   public String qualifySnapshotKind(String kind) {
-    if (kind.isEmpty() || matchesAll()) {
-      return kind;
-    }
-    String digest = HexFormat.of().formatHex(Checksums.createSha256().digest(encodeContentCriteria()), 0, Long.BYTES);
-    return kind + (hasContentCriteria() ? "." + digest : "")
-        + shardIndexes.stream().map(index -> "." + index + "-of-" + shardCount).collect(Collectors.joining());
+    return kind.isEmpty() ? kind : unqualifySnapshotKind(kind) + formatKindSuffix();
+  }
+
+  /** Returns {@code kind} without the suffix that {@link #qualifySnapshotKind} adds. */
+  public String unqualifySnapshotKind(String kind) {
+    String suffix = formatKindSuffix();
+    return kind.endsWith(suffix) ? kind.substring(0, kind.length() - suffix.length()) : kind;
   }
 
   @Override
@@ -113,6 +126,12 @@ public record RecordFilter(Optional<byte[]> key, Optional<byte[]> keyPrefix, Map
         .forEach((name, value) -> criteria.add("header " + Names.quote(name) + "=" + quoteBytes(value)));
     shardIndexes.forEach(index -> criteria.add("shard " + index + "/" + shardCount));
     return String.join(", ", criteria);
+  }
+
+  private String formatKindSuffix() {
+    return (hasContentCriteria()
+        ? "." + HexFormat.of().formatHex(Checksums.createSha256().digest(encodeContentCriteria()), 0, Long.BYTES)
+        : "") + shardIndexes.stream().map(index -> "." + index + "-of-" + shardCount).collect(Collectors.joining());
   }
 
   private boolean hasContentCriteria() {

@@ -15,6 +15,7 @@ import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -60,17 +61,34 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
           if (!(consumers instanceof ConsumerResponse.ConsumerList consumerList)) {
             return (Failure) consumers;
           }
-          List<ConsumerInfo> declarers =
-              consumerList.consumers().stream().filter(consumer -> consumer.snapshotKind().equals(use.kind())).toList();
-          if (isOwnKind(snapshotList.snapshots(), declarers, use.kind())
-              || use.isDeclaration() && declarers.stream().anyMatch(this::isOwnConsumer)) {
-            return request;
-          }
-          return declarers.stream()
-              .filter(consumer -> !isOwnConsumer(consumer) && (!use.isDeclaration() || hasPublisher(consumer)))
-              .findFirst().<Message>map(consumer -> createRefusal(use, consumer))
-              .orElseGet(() -> use.isDeclaration() ? addDeclarers(request, declarers) : request);
+          return checkDeclarers(request, use, snapshotList.snapshots(), consumerList.consumers());
         });
+  }
+
+  private Message checkDeclarers(LogRequest.Control request, KindUse use, List<SnapshotInfo> snapshots,
+      List<ConsumerInfo> consumers) {
+    Set<String> kinds = use.isDeclaration()
+        ? request.listDeclaredKinds(name -> consumers.stream().filter(consumer -> consumer.name().equals(name))
+            .findAny().map(ConsumerInfo::filter))
+        : Set.of(use.kind());
+    List<ConsumerInfo> allDeclarers =
+        consumers.stream().filter(consumer -> kinds.contains(consumer.snapshotKind())).toList();
+    boolean ownsAllKinds = true;
+    for (String kind : kinds) {
+      List<ConsumerInfo> declarers =
+          allDeclarers.stream().filter(consumer -> consumer.snapshotKind().equals(kind)).toList();
+      if (isOwnKind(snapshots, declarers, kind)
+          || use.isDeclaration() && declarers.stream().anyMatch(this::isOwnConsumer)) {
+        continue;
+      }
+      ownsAllKinds = false;
+      Optional<ConsumerInfo> conflict = declarers.stream()
+          .filter(consumer -> !isOwnConsumer(consumer) && (!use.isDeclaration() || hasPublisher(consumer))).findFirst();
+      if (conflict.isPresent()) {
+        return createRefusal(new KindUse(kind, use.isDeclaration()), conflict.get());
+      }
+    }
+    return use.isDeclaration() && !ownsAllKinds ? addDeclarers(request, allDeclarers) : request;
   }
 
   /** Another team's declaration may be committed between this check and the request. */

@@ -59,6 +59,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessControlTest {
   private static final String LOG = "orders";
@@ -161,10 +162,11 @@ class AccessControlTest {
     payments.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
   }
 
-  @Test
-  void acceptsOneOfTwoTeamsThatDeclareAKindAtOnce() throws IOException {
-    String logName = cluster.admin.getAdmin().createLog("simultaneous").name();
-    List<String> teams = List.of("billing", "ranking");
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void acceptsOneOfTwoTeamsThatDeclareAKindAtOnce(int shardCount) throws IOException {
+    String logName = cluster.admin.getAdmin().createLog("simultaneous-" + shardCount).name();
+    List<String> teams = List.of("billing" + shardCount, "ranking" + shardCount);
     List<TidemarkClient> clients = new ArrayList<>();
     for (String team : teams) {
       addGrant(team, Right.SNAPSHOT, logName);
@@ -175,7 +177,8 @@ class AccessControlTest {
       String kind = "kind" + round;
       List<CompletableFuture<String>> results = IntStream.range(0, 2).mapToObj(index -> CompletableFuture
           .supplyAsync(() -> clients.get(index).getAdmin().registerConsumer(logName,
-              new ConsumerRegistration(teams.get(index) + "-" + kind, 0, false, kind, "")), Thread::startVirtualThread)
+              new ConsumerRegistration(teams.get(index) + "-" + kind, 0, false, kind, "").withShardCount(shardCount)),
+              Thread::startVirtualThread)
           .handle((_, error) -> error == null ? "OK" : ((TidemarkException) error.getCause()).getCode().name()))
           .toList();
 

@@ -1,0 +1,134 @@
+package io.tidemark.core.retention;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.EntryType;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.Precondition;
+import io.tidemark.protocol.model.RecordFilter;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardCommandsTest {
+  private final RetentionFixture log = RetentionFixture.createWithPositionPolicy();
+  private final Preconditions preconditions = new Preconditions(Preconditions.Image.EMPTY);
+
+  @BeforeEach
+  void registerTwoShards() {
+    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V3));
+    log.appendUnplanned(100);
+    applyCommand(createRegistration("indexer", 0, 2));
+  }
+
+  @Test
+  void opensAShardOnlyWithItsRegisteredFilter() {
+    long oldEpoch = openShard(0, 2).epoch();
+    applyCommand(new ConsumerCommand.UnregisterConsumer("indexer"));
+    applyCommand(createRegistration("indexer", 0, 1));
+
+    assertFailure(ErrorCode.CONSUMER_FENCED, applyCommand(new ConsumerCommand.Checkpoint("indexer:0", oldEpoch, 100)));
+    assertFailure(ErrorCode.CONDITION_FAILED, applyCommand(createOpenCommand(0, 2)));
+    assertFailure(ErrorCode.CONDITION_FAILED, applyCommand(new ConsumerCommand.OpenConsumer("indexer:0")));
+    assertThat(openShard(0, 1).checkpointOffset()).isZero();
+  }
+
+  @Test
+  void qualifiesTheKindOfAShardThatIsRegisteredOrOpenedByItsOwnName() {
+    applyCommand(new ConsumerCommand.EvictConsumer("indexer", "test"));
+    applyCommand(new ConsumerCommand.RegisterConsumer("indexer:0", 0, false, "index", ""));
+    applyCommand(new ConsumerCommand.RegisterConsumer("indexer:1", 0, false, "index.1-of-2", ""));
+    assertThat(listConsumers()).extracting(ConsumerInfo::snapshotKind).containsExactly("index.0-of-2", "index.1-of-2");
+
+    applyCommand(new ConsumerCommand.OpenConsumer("indexer:0",
+        Optional.of(new ConsumerCommand.ConsumerOptions(false, "terms", "", Optional.empty())),
+        RecordFilter.ALL.withShard(0, 2)));
+    assertThat(listConsumers().getFirst().snapshotKind()).isEqualTo("terms.0-of-2");
+  }
+
+  @Test
+  void refusesATokenFromBeforeTheOpeningOfAnyShard() {
+    long staleEpoch = findStart("indexer:0").readEpoch();
+    openShard(1, 2);
+
+    assertFailure(ErrorCode.CONSUMER_FENCED,
+        applyCommand(new ConsumerCommand.EvictConsumer("indexer", "x"), staleEpoch));
+    assertFailure(ErrorCode.CONSUMER_FENCED,
+        applyCommand(new ConsumerCommand.UnregisterConsumer("indexer"), staleEpoch));
+    assertThat(listConsumers()).extracting(ConsumerInfo::state)
+        .containsExactly(ConsumerInfo.State.REGISTERED, ConsumerInfo.State.REGISTERED);
+
+    applyCommand(new ConsumerCommand.EvictConsumer("indexer", "x"), findStart("indexer").readEpoch());
+    assertFailure(ErrorCode.CONSUMER_FENCED,
+        applyCommand(createRegistration("indexer", LogRequest.FROM_END, 2), staleEpoch));
+    applyCommand(new ConsumerCommand.UnregisterConsumer("indexer"), findStart("indexer").readEpoch());
+    assertThat(listConsumers()).isEmpty();
+  }
+
+  @Test
+  void describesAndEvictsAllShardsByTheConsumersName() {
+    log.publishExternal(90, "other");
+    applyCommand(new ConsumerCommand.Checkpoint("indexer:0", openShard(0, 2).epoch(), 60));
+    applyCommand(new ConsumerCommand.Checkpoint("indexer:1", openShard(1, 2).epoch(), 40));
+    assertThat(findStart("indexer").consumer().orElseThrow())
+        .extracting(ConsumerInfo::name, ConsumerInfo::checkpointOffset, ConsumerInfo::snapshotKind)
+        .containsExactly("indexer", 40L, "index");
+
+    var preview = (Response.Eviction) log.createExplainer(0).previewEviction("indexer");
+    var eviction = (Response.Eviction) applyCommand(new ConsumerCommand.EvictConsumer("indexer", "test"));
+
+    assertThat(List.of(preview, eviction)).extracting(Response.Eviction::safeLimitOffset).containsExactly(90L, 90L);
+    assertThat(eviction.releasedBytes()).isPositive();
+    assertThat(eviction.consumer()).extracting(ConsumerInfo::name, ConsumerInfo::state)
+        .containsExactly("indexer", ConsumerInfo.State.EVICTED);
+  }
+
+  private static Command createRegistration(String name, long fromOffset, int shardCount) {
+    return new ConsumerCommand.RegisterConsumer(name, fromOffset, false, "index", "", Optional.empty(),
+        RecordFilter.ALL, shardCount);
+  }
+
+  private static Command createOpenCommand(int index, int shardCount) {
+    return new ConsumerCommand.OpenConsumer("indexer:" + index, Optional.empty(),
+        RecordFilter.ALL.withShard(index, shardCount));
+  }
+
+  private ConsumerInfo openShard(int index, int shardCount) {
+    return ((ConsumerResponse.ConsumerResult) applyCommand(createOpenCommand(index, shardCount))).consumer();
+  }
+
+  private ConsumerResponse.StartPoint findStart(String name) {
+    return (ConsumerResponse.StartPoint) log.state.findStart(name, log.getExtent());
+  }
+
+  private List<ConsumerInfo> listConsumers() {
+    return log.createExplainer(0).listConsumers();
+  }
+
+  private Response applyCommand(Command command) {
+    return applyRequest(new LogRequest.Control(1, 0, "tester", command));
+  }
+
+  private Response applyCommand(Command command, long consumerEpoch) {
+    return applyRequest(new LogRequest.Control(1, 0, "tester", command)
+        .withPrecondition(Optional.of(new Precondition(0, consumerEpoch, Optional.empty(), false))));
+  }
+
+  private Response applyRequest(LogRequest.Control request) {
+    return preconditions.applyCommand(log.state, log.appendEntry(EntryType.CLIENT_COMMAND, 0, 40), request);
+  }
+
+  private static void assertFailure(ErrorCode expectedCode, Response response) {
+    assertThat(response).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+  }
+}
