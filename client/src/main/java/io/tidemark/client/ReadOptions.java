@@ -165,8 +165,9 @@ public final class ReadOptions {
       ConsumerResponse.StartPoint start =
           client.queryLog(location, new Query.FindStart(consumerName), ConsumerResponse.StartPoint.class);
       startOffset = requireConsumer(start, location, consumerName).checkpointOffset();
-      consumerEpoch = start.readEpoch();
       registeredFilter = start.consumer().orElseThrow().filter();
+      // With another filter the read may omit records of the consumer, so its token must not allow a checkpoint.
+      consumerEpoch = filter.matchesAll() || filter.equals(registeredFilter) ? start.readEpoch() : 0;
     }
     SubscriptionSpec spec =
         createSpec(location, startOffset, client.timeout).withFilter(filter.matchesAll() ? registeredFilter : filter);

@@ -97,6 +97,19 @@ class FiltersAndShardsTest {
     assertThat(admin.listConsumers(logName).get(0).checkpointOffset()).isEqualTo(RECORD_COUNT);
   }
 
+  @Test
+  void refusesACheckpointOfAReadWithAnotherFilterThanTheConsumers() {
+    appendRecords(client, logName);
+    admin.registerConsumer(logName, ConsumerRegistration.fromFloor("exporter"));
+    ReadOptions options = ReadOptions.fromCheckpoint("exporter").filter(RecordFilter.ALL.withKey(encode("key-7")));
+    try (LogReader reader = client.openReader(logName, options)) {
+      long nextOffset = reader.poll(TestCluster.TIMEOUT).nextOffset();
+      assertThatThrownBy(
+          () -> client.getAdmin(reader.getPositionToken()).checkpointConsumer(logName, "exporter", nextOffset))
+          .hasMessageContaining("names no consumer");
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"0, 4", "4, 0", "2, 2"})
   void movesShardsToAnotherInstanceAndBackWithUncheckpointedRecords(int partitionCount, int shardCount)

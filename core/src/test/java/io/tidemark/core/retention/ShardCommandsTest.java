@@ -76,7 +76,7 @@ class ShardCommandsTest {
 
   @Test
   void describesAndEvictsAllShardsByTheConsumersName() {
-    log.publishExternal(90, "other");
+    log.registerConsumer("audit", 90, false, "");
     applyCommand(new ConsumerCommand.Checkpoint("indexer:0", openShard(0, 2).epoch(), 60));
     applyCommand(new ConsumerCommand.Checkpoint("indexer:1", openShard(1, 2).epoch(), 40));
     assertThat(findStart("indexer").consumer().orElseThrow())
