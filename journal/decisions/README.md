@@ -80,3 +80,4 @@
 | [146 Filters and shards](146-filters-and-shards.md) | Sparse batches; a consumer per shard, and leases in memory |
 | [152 Fair overload](152-fair-overload.md) | A commit window bounded in time, fair queueing, and a definite error |
 | [155 Proxy recovery](155-proxy-recovery.md) | Why a lag of seconds did not end |
+| [185 Partitions inherit before a cut](185-partitions-inherit-before-a-cut.md) | Why an interrupted registration loses nothing |

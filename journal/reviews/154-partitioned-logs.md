@@ -16,7 +16,7 @@ the fix and twice after it.
 | `consumer register` reported a protected consumer although one partition had it as evictable | Fixed: other options are refused before any change |
 | Registering an existing consumer from a cut offset gave `OFFSET_OUT_OF_RANGE` | Fixed: `CONSUMER_EXISTS`, as on an unpartitioned log |
 | With a snapshot on a later partition, `snapshot-policy=none` changed only some partitions, and the log then reported `none` | Fixed: refused before any change. A concurrent upload can still cause it, with `OUTCOME_UNKNOWN` |
-| The partitions that an interrupted registration has not reached can be cut | Open, in the README. A partition would have to learn the log's consumers before each cut |
+| The partitions that an interrupted registration has not reached can be cut | Fixed [later](../decisions/185-partitions-inherit-before-a-cut.md) |
 
 ## What held
 

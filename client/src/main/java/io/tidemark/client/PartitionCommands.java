@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,6 +28,9 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * first and released last, so its order decides between concurrent changes and a deletion.
  */
 final class PartitionCommands {
+  /** A partition that has committed its deletion has no registered consumer. */
+  private static final Set<ErrorCode> ABSENT_CONSUMER_CODES = Set.of(ErrorCode.UNKNOWN_CONSUMER, ErrorCode.UNKNOWN_LOG);
+
   private final BlockingClient client;
   private final List<Response.LogLocation> partitions;
   private final Response.LogLocation first;
@@ -77,8 +81,12 @@ final class PartitionCommands {
     validateRegistration(registration);
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     try {
-      commitEach(List.of(first), registration, ErrorCode.CONSUMER_EXISTS, changed);
-      commitEach(others, registration, ErrorCode.CONSUMER_EXISTS, changed);
+      commitEach(List.of(first), registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
+      if (changed.isEmpty() && registration.shardCount() == 0) {
+        // An earlier registration may have been for partition 0 alone.
+        client.commitCommand(first, new ConsumerCommand.DeclareConsumer(name), Response.Done.class);
+      }
+      commitEach(others, registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
     } catch (TidemarkException e) {
       throw changed.isEmpty() ? e : createIncompleteException(e);
     }
@@ -100,11 +108,11 @@ final class PartitionCommands {
         client.commitCommand(first, removal, Response.Done.class);
         changed.add(first);
       }
-      commitEach(others, removal, ErrorCode.UNKNOWN_CONSUMER, changed);
+      commitEach(others, removal, ABSENT_CONSUMER_CODES, changed);
       if (changed.isEmpty()) {
         client.commitCommand(first, removal, Response.Done.class);
       } else if (!isConditional) {
-        commitEach(List.of(first), removal, ErrorCode.UNKNOWN_CONSUMER, changed);
+        commitEach(List.of(first), removal, ABSENT_CONSUMER_CODES, changed);
       }
     } catch (TidemarkException e) {
       throw changed.isEmpty() ? e : createIncompleteException(e);
@@ -169,12 +177,12 @@ final class PartitionCommands {
     });
   }
 
-  /** Adds the partitions that accept {@code command} to {@code changed}. {@code unchangedCode} is no failure. */
-  private void commitEach(List<Response.LogLocation> targets, Command command, ErrorCode unchangedCode,
+  /** Adds the partitions that accept {@code command} to {@code changed}. {@code unchangedCodes} are no failure. */
+  private void commitEach(List<Response.LogLocation> targets, Command command, Set<ErrorCode> unchangedCodes,
       Queue<Response.LogLocation> changed) {
     client.await(ConcurrentCalls.callEach(targets,
         partition -> commitCommand(partition, command).thenApply(unused -> changed.add(partition))
-            .exceptionallyCompose(error -> Failures.unwrapFailure(error).code() == unchangedCode
+            .exceptionallyCompose(error -> unchangedCodes.contains(Failures.unwrapFailure(error).code())
                 ? CompletableFuture.completedFuture(false)
                 : CompletableFuture.failedFuture(error))));
   }

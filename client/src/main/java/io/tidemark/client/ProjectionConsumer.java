@@ -97,7 +97,7 @@ final class ProjectionConsumer {
       // The offset is that of a listed snapshot, or ProjectionHistory has verified it.
       calls.withToken(PositionToken.ANY).commitCommand(location,
           new ConsumerCommand.RegisterConsumer(options.consumerName(), checkpointOffset,
-              options.evictable(), options.snapshotKind(), options.owner()),
+              options.evictable(), options.snapshotKind(), options.owner()).withScopeOf(location.name()),
           Response.class);
     } catch (TidemarkException e) {
       if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {

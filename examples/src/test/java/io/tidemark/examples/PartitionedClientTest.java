@@ -1,6 +1,7 @@
 package io.tidemark.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.AppendException;
@@ -14,14 +15,20 @@ import io.tidemark.client.PartitionedReader;
 import io.tidemark.client.PartitionedSession;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.netty.NettyNetwork;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -97,6 +104,18 @@ class PartitionedClientTest {
     cluster.admin.unregisterConsumer("consumed", "billing");
     cluster.admin.deleteLog("consumed");
     assertThat(cluster.admin.listLogs()).noneMatch(log -> log.name().startsWith("consumed"));
+  }
+
+  @Test
+  void unregistersAConsumerForWhichADeletionWaits() {
+    Response.LogLocation first = cluster.admin.createPartitionedLog("deleting", 3, SETTINGS);
+    cluster.admin.registerConsumer("deleting:2", ConsumerRegistration.fromFloor("billing"));
+    try (Network network = NettyNetwork.create("deletion", 1);
+        AsyncClient client = new AsyncClient(network, network.getEventLoops().get(0),
+            List.of(first.replicas().get(0).address()), ClientOptions.DEFAULTS, new SplittableRandom())) {
+      client.commitCommand(first, new PolicyCommand.MarkDeleted(), TestCluster.TIMEOUT).join();
+    }
+    assertThatCode(() -> cluster.admin.unregisterConsumer("deleting", "billing")).doesNotThrowAnyException();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.core.log;
 
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
@@ -46,6 +47,11 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
   /** Returns the offset that follows the record that created the log, in the metadata log of that time. */
   public static long getCreationVersion(long logId) {
     return logId % ID_STRIDE;
+  }
+
+  /** Returns whether this is a partition other than partition 0. */
+  public boolean isLaterPartition() {
+    return partitionCount > 1 && Partitions.findIndex(name).orElse(0) > 0;
   }
 
   public LogDescriptor withMembership(Membership newMembership) {

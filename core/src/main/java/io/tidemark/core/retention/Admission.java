@@ -4,6 +4,7 @@ import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.space.Budget;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
@@ -109,7 +110,9 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       case ConsumerCommand.ReopenConsumer reopen -> findHolder(reopen.name()).isPresent();
       case ConsumerCommand.RewindConsumer rewind -> findHolder(rewind.name()).isPresent();
       case ConsumerCommand.RegisterConsumer register ->
-          findHolder(register.name()).isPresent() || data.isHoldingKind(segments, register.snapshotKind());
+          findHolder(register.name()).isPresent() || data.isHoldingKind(segments, register.snapshotKind())
+              || data.streamPendingConsumers()
+                  .anyMatch(pending -> ShardNames.getConsumerName(pending.name()).equals(register.name()));
       case SessionCommand _ -> false;
       default -> true;
     };

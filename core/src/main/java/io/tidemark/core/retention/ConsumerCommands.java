@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerDeclaration;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.RecordFilter;
@@ -41,6 +42,11 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     ConsumerRecord.Progress start = resolveStart(command.fromOffset(), command.snapshotKind());
     ConsumerRecord.Epoch epoch = data.computeEpoch(entry);
+    if (data.isFirstPartition() && !command.isPartitionOnly()) {
+      putDeclaration(
+          new ConsumerDeclaration(name, epoch.getValue(), command.evictable(), command.snapshotKind(),
+              command.filter()));
+    }
     ConsumerRecord consumer = new ConsumerRecord(name, epoch.getValue(), command.evictable(), command.snapshotKind(),
         command.owner(), 0, start, start, start, Optional.empty(), epoch.base(), Optional.empty(), Optional.empty(),
         data.formatVersion >= FormatVersion.V3 ? command.filter() : RecordFilter.ALL);
@@ -51,6 +57,29 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     return storeConsumer(mayHaveReader
         ? keepPossibleRestore(takeOver(consumer, Ownership.Holder.NONE, EpochUse.EXCLUSIVE), restoredEndOffset)
         : consumer);
+  }
+
+  Response declareConsumer(ConsumerCommand.DeclareConsumer command) {
+    String name = validateConsumerName(data, command.name());
+    if (!data.isFirstPartition()) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
+          "log '" + data.getLogName() + "' is not partition 0 of several, and cannot declare consumer '" + name + "'");
+    }
+    if (!data.declarations.containsName(name)) {
+      putDeclaration(new ConsumerDeclaration(name, data.computeEpoch(entry).getValue(), false, "", RecordFilter.ALL));
+    }
+    return Response.DONE;
+  }
+
+  private void putDeclaration(ConsumerDeclaration declaration) {
+    String name = declaration.name();
+    // The shards of one registration have been checked against the number of consumers, and must all succeed.
+    if (!data.declarations.containsName(name) && !ShardNames.isShard(name)
+        && data.declarations.getCount() >= MAX_CONSUMER_COUNT) {
+      throw new RefusedException(ErrorCode.LIMIT_EXCEEDED, "the partitions of log '" + data.getLogName()
+          + "' have the maximum of " + MAX_CONSUMER_COUNT + " consumers; unregister one to register '" + name + "'");
+    }
+    data.declarations.putDeclaration(declaration);
   }
 
   static Optional<Failure> checkNotRegistered(RetentionData data, String name) {
@@ -219,7 +248,8 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   Response evictConsumer(ConsumerCommand.EvictConsumer command) {
-    ConsumerRecord consumer = requireRegistered(data, command.name());
+    ConsumerRecord consumer =
+        data.findPendingConsumer(command.name()).orElseGet(() -> requireRegistered(data, command.name()));
     if (validateText("reason", command.reason()).isBlank()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "reason is blank; an eviction's record needs one");
     }
@@ -235,11 +265,17 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     ConsumerRecord evicted = consumer.withEviction(
         new DecisionWriter(data, entry, actor).addDecision(Decision.Type.EVICTION, consumer.name(), reason));
     data.putConsumer(evicted);
+    data.declarations.recordEviction(consumer.name());
     return evicted;
   }
 
   Response unregisterConsumer(ConsumerCommand.UnregisterConsumer command) {
-    ConsumerRecord consumer = requireKnown(data, command.name());
+    ConsumerRecord consumer = data.findPendingConsumer(command.name())
+        .filter(_ -> data.isFirstPartition() && !data.consumers.containsKey(command.name()))
+        .orElseGet(() -> requireKnown(data, command.name()));
+    if (data.isFirstPartition()) {
+      data.declarations.removeDeclaration(consumer.name());
+    }
     new DecisionWriter(data, entry, actor).addDecision(Decision.Type.UNREGISTRATION, consumer.name(),
         "unregistered at checkpoint " + consumer.getCheckpointOffset());
     data.consumers.remove(consumer.name());

@@ -53,7 +53,7 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
         && data.budget.totalBytes() == command.budgetBytes() && targetOffset <= entry.firstOffset();
     if (isPlanCurrent && data.getSafeLimit() < targetOffset && data.computeSafeLimit(isEvicted) >= targetOffset) {
       ConsumerCommands consumers = new ConsumerCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
-      for (ConsumerRecord evicted : data.consumers.values().stream().filter(isEvicted).toList()) {
+      for (ConsumerRecord evicted : data.listHolders().stream().filter(isEvicted).toList()) {
         consumers.recordEviction(evicted, command.reason());
       }
       moveFloor(targetOffset, DecisionWriter.SYSTEM_ACTOR, command.reason(), command.summary());

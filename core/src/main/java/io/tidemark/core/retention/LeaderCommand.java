@@ -2,8 +2,10 @@ package io.tidemark.core.retention;
 
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.protocol.model.LogSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -81,6 +83,13 @@ public sealed interface LeaderCommand {
    */
   @WireTag(9)
   record RemoveSnapshot(long snapshotId) implements LeaderCommand {}
+
+  /**
+   * Copies the policy of partition 0 to a later partition. The settings are copied only if the partition still has
+   * {@code previousSettings}, since a client may have stored newer ones.
+   */
+  @WireTag(215)
+  record InheritPolicy(RetentionResponse.LogPolicy policy, LogSettings previousSettings) implements LeaderCommand {}
 
   /**
    * Moves the archived point, if it is still at {@code previousIndex}. This and the next commands need format 3.

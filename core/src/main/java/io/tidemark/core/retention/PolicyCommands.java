@@ -47,6 +47,14 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return new Response.Settings(settings, data.budget.totalBytes());
   }
 
+  Response inheritPolicy(LeaderCommand.InheritPolicy command) {
+    if (data.budget.settings().equals(command.previousSettings())) {
+      updateSettings(new PolicyCommand.UpdateSettings(command.policy().settings().toMap()));
+    }
+    data.declarations.replaceDeclarations(command.policy().declarations());
+    return Response.DONE;
+  }
+
   Response setBudget(PolicyCommand.SetBudget command) {
     if (command.budgetBytes() < Budget.MIN_BYTES || command.budgetBytes() > Budget.MAX_BYTES) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "budgetBytes=" + command.budgetBytes() + " is outside ["

@@ -7,6 +7,7 @@ import io.tidemark.core.space.Budget;
 import io.tidemark.core.space.SegmentOverhead;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -41,7 +42,7 @@ final class RetentionData {
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
       long extraUploadBytes, boolean unusedFlag, long epochBase, Optional<ArchiveState> archive,
-      Optional<PendingRestore> pendingRestore) {}
+      Optional<PendingRestore> pendingRestore, ConsumerDeclarations.Image declarations) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -51,6 +52,7 @@ final class RetentionData {
   final Map<String, Long> restoredEndOffsetsByName;
   /** The last uploads that ended without a snapshot, oldest first; empty in format 1. */
   final SequencedSet<Long> abortedUploadIds;
+  final ConsumerDeclarations declarations;
   final SnapshotCatalog snapshots;
   final DecisionLog decisions;
   /** The rules by which entries are applied. A rule that format 1 lacks must not be used before this is raised. */
@@ -81,6 +83,7 @@ final class RetentionData {
   private RetentionData(LogDescriptor descriptor, Image image) {
     this.descriptor = descriptor;
     image.consumers().forEach(this::putConsumer);
+    declarations = new ConsumerDeclarations(image.declarations());
     snapshots = new SnapshotCatalog(image.snapshots());
     decisions = new DecisionLog(image.decisions());
     formatVersion = FormatVersion.fromField(image.formatVersion());
@@ -111,7 +114,7 @@ final class RetentionData {
             FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0,
             Optional.of(ArchiveState.createEmpty(0, descriptor.firstOffset()))
                 .filter(_ -> !descriptor.initialSettings().archiveUri().isEmpty()),
-            Optional.empty()));
+            Optional.empty(), ConsumerDeclarations.Image.EMPTY));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -122,13 +125,33 @@ final class RetentionData {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
-        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore);
+        new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore,
+        declarations.createImage());
     return () -> CODEC.encode(image);
   }
 
   void invalidateCaches() {
     cachedSafeLimit = -1;
     cachedBlobBytes = -1;
+  }
+
+  /** Returns the registered consumers, and those of the pending {@link #declarations}. */
+  List<ConsumerRecord> listHolders() {
+    return Stream.concat(consumers.values().stream().filter(ConsumerRecord::isRegistered), streamPendingConsumers())
+        .toList();
+  }
+
+  Stream<ConsumerRecord> streamPendingConsumers() {
+    return declarations.streamPending(consumers, floorOffset);
+  }
+
+  Optional<ConsumerRecord> findPendingConsumer(String name) {
+    return streamPendingConsumers().filter(consumer -> consumer.name().equals(name)).findFirst();
+  }
+
+  /** Returns whether this is partition 0 of a log that has others. */
+  boolean isFirstPartition() {
+    return descriptor.partitionCount() > 1 && !descriptor.isLaterPartition();
   }
 
   void putConsumer(ConsumerRecord consumer) {
@@ -322,6 +345,10 @@ final class RetentionData {
   }
 
   String describeLimit(FloorLimit limit) {
+    if (limit.isConsumer() && findPendingConsumer(limit.name()).isPresent()) {
+      return limit.formatDescription() + " (its registration has not reached this partition; repeat it, or "
+          + "unregister it from log '" + Partitions.getLogName(getLogName()) + "')";
+    }
     String owner = findOwner(limit);
     return limit.formatDescription() + (owner.isEmpty() ? "" : " (owner: " + owner + ")");
   }
@@ -342,8 +369,8 @@ final class RetentionData {
     if (!hasPositionPolicy()) {
       kinds.add("");
     }
-    for (ConsumerRecord consumer : consumers.values()) {
-      if (consumer.isRegistered() && !isExcluded.test(consumer)) {
+    for (ConsumerRecord consumer : listHolders()) {
+      if (!isExcluded.test(consumer)) {
         limits.add(new FloorLimit(consumer.evictable()
             ? RetentionExplanation.Type.EVICTABLE_CONSUMER
             : RetentionExplanation.Type.PROTECTED_CONSUMER, consumer.name(), consumer.getCheckpointOffset(), true));

@@ -102,6 +102,7 @@ public final class RetentionState {
     return applyChange(entry, () -> switch (command) {
       case ConsumerCommand.RegisterConsumer register ->
           kafka.applyCommand(register, () -> consumers.registerConsumer(register));
+      case ConsumerCommand.DeclareConsumer declare -> consumers.declareConsumer(declare);
       case ConsumerCommand.OpenConsumer open -> consumers.openConsumer(open);
       case ConsumerCommand.Checkpoint checkpoint -> kafka.applyCommand(checkpoint,
           () -> consumers.moveCheckpoint(checkpoint.withOffset(data.resolveOffset(checkpoint.offset()))));
@@ -189,6 +190,7 @@ public final class RetentionState {
       case LeaderCommand.CommitSnapshot commit -> snapshots.commitSnapshot(commit);
       case LeaderCommand.AbortUpload abort -> snapshots.abortUpload(abort.snapshotId());
       case LeaderCommand.RemoveSnapshot remove -> snapshots.removeSnapshot(remove.snapshotId());
+      case LeaderCommand.InheritPolicy inherit -> policy.inheritPolicy(inherit);
       case LeaderCommand.StartRefusal start -> policy.startRefusal(start);
       case LeaderCommand.EndRefusal end -> policy.endRefusal(end);
       case LeaderCommand.SealDecisionPage seal -> policy.sealPage(seal);

@@ -89,7 +89,8 @@ record ShardCommands(RetentionData data) {
   private static Command createRegistration(ConsumerCommand.RegisterConsumer command, String name,
       RecordFilter filter) {
     return new ConsumerCommand.RegisterConsumer(name, command.fromOffset(), command.evictable(),
-        qualifyKind(filter, command.snapshotKind()), command.owner(), Optional.empty(), filter, 0);
+        qualifyKind(filter, command.snapshotKind()), command.owner(), Optional.empty(), filter, 0,
+        command.isPartitionOnly());
   }
 
   private Command checkOpening(ConsumerCommand.OpenConsumer command) {

@@ -9,11 +9,13 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.runtime.DecompressionScheduler;
@@ -217,7 +219,20 @@ public final class Caller {
   /** Commits a command through the log's leader. */
   public CompletableFuture<Response> commitCommand(Response.LogLocation location, Command command) {
     return callIfAllowed(Permissions.forCommand(command, location.name()),
-        () -> cluster.commitCommand(location, getActor(), command));
+        () -> command instanceof ConsumerCommand.RegisterConsumer register
+            && Partitions.findIndex(location.name()).orElse(0) > 0
+                ? Futures.chainResponse(declareGroup(location, register.name()), Response.Done.class,
+                    _ -> cluster.commitCommand(location, getActor(), command))
+                : cluster.commitCommand(location, getActor(), command));
+  }
+
+  /** A group may read any partition of its topic, so all must hold their floors before one shows the group. */
+  private CompletableFuture<Response> declareGroup(Response.LogLocation partition, String groupId) {
+    return callLog(new Partition<>(Partitions.getLogName(partition.name()), 0, groupId),
+        first -> Futures.chainResponse(queryLog(first, new Query.GetLogPolicy()), RetentionResponse.LogPolicy.class,
+            policy -> policy.declarations().stream().anyMatch(declaration -> declaration.name().equals(groupId))
+                ? CompletableFuture.completedFuture(Response.DONE)
+                : commitCommand(first, new ConsumerCommand.DeclareConsumer(groupId))));
   }
 
   /** Runs {@code operation} unless the client is denied the permission. */

@@ -23,8 +23,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Registers a group on the partitions that a commit without a generation does not name, so that none is cut before the
- * group has read it. Members register when they join. One instance serves one connection. Thread-safe.
+ * Registers a group on the partitions that a commit without a generation does not name, so that each shows the group's
+ * lag. Members register when they join. One instance serves one connection. Thread-safe.
  */
 public final class TopicRegistrations {
   private static final int MAX_ENTRY_COUNT = 16_384;
@@ -61,7 +61,7 @@ public final class TopicRegistrations {
     });
   }
 
-  /** A partition that is cut or full stays without the group. After a cut it refuses that group. */
+  /** A partition that is cut or full stays without the group, whose declaration holds its floor. */
   private CompletableFuture<KafkaError> registerIfAbsent(Partition<String> partition) {
     var registration = new ConsumerCommand.RegisterConsumer(partition.value(), 0, false, "", caller.getActor(),
         Optional.of(new KafkaCommit(KafkaCommit.Sender.READER, "")));

@@ -1,7 +1,9 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.ConsumerDeclaration;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.KafkaCommit;
 import io.tidemark.protocol.model.KafkaSuspension;
@@ -25,10 +27,17 @@ public sealed interface ConsumerCommand extends Command.RetentionCommand {
    * @param owner whom to contact about the consumer, or empty
    * @param filter the records that the consumer reads; needs format 3
    * @param shardCount the number of key shards, each of which becomes a consumer, or 0; needs format 3
+   * @param isPartitionOnly whether partition 0 omits the {@link ConsumerDeclaration} for the other partitions
    */
   @WireTag(10)
   record RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner,
-      Optional<KafkaCommit> kafkaCommit, RecordFilter filter, int shardCount) implements CheckpointCommand {
+      Optional<KafkaCommit> kafkaCommit, RecordFilter filter, int shardCount,
+      boolean isPartitionOnly) implements CheckpointCommand {
+    public RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner,
+        Optional<KafkaCommit> kafkaCommit, RecordFilter filter, int shardCount) {
+      this(name, fromOffset, evictable, snapshotKind, owner, kafkaCommit, filter, shardCount, false);
+    }
+
     public RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner,
         Optional<KafkaCommit> kafkaCommit) {
       this(name, fromOffset, evictable, snapshotKind, owner, kafkaCommit, RecordFilter.ALL, 0);
@@ -37,7 +46,20 @@ public sealed interface ConsumerCommand extends Command.RetentionCommand {
     public RegisterConsumer(String name, long fromOffset, boolean evictable, String snapshotKind, String owner) {
       this(name, fromOffset, evictable, snapshotKind, owner, Optional.empty());
     }
+
+    /** Returns this registration for the log or the single partition that a user has named. */
+    public RegisterConsumer withScopeOf(String logName) {
+      return new RegisterConsumer(name, fromOffset, evictable, snapshotKind, owner, kafkaCommit, filter, shardCount,
+          Partitions.findIndex(logName).isPresent());
+    }
   }
+
+  /**
+   * Adds a {@link ConsumerDeclaration} of a protected consumer to partition 0, unless the name has one. Answered with
+   * {@link Response.Done}.
+   */
+  @WireTag(215)
+  record DeclareConsumer(String name) implements ConsumerCommand {}
 
   /**
    * Takes a new epoch, which fences the previous instance. Answered with {@link ConsumerResponse.ConsumerResult}.

@@ -103,4 +103,8 @@ public sealed interface Query {
   /** Fails, retriably, while a deleted log's archive lacks the deletion. Needs format 3. */
   @WireTag(227)
   record CheckArchiveClosed() implements Query {}
+
+  /** Asks partition 0 of a log. Answered with {@link RetentionResponse.LogPolicy}. */
+  @WireTag(215)
+  record GetLogPolicy() implements RetentionQuery {}
 }

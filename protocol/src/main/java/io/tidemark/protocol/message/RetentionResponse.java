@@ -1,7 +1,9 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.ConsumerDeclaration;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.RetentionExplanation;
 import java.util.List;
 
@@ -30,4 +32,8 @@ public sealed interface RetentionResponse extends Response {
       long requestedBytes) implements RetentionResponse {
     // Release 0.2.0 sends three more booleans, which a new component must skip.
   }
+
+  /** What every partition of a log takes from partition 0 before a cut. The declarations are ordered by name. */
+  @WireTag(215)
+  record LogPolicy(LogSettings settings, List<ConsumerDeclaration> declarations) implements RetentionResponse {}
 }

@@ -6,6 +6,7 @@ import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.runtime.Deadlines;
+import io.tidemark.server.service.PolicyInheritance;
 import io.tidemark.server.service.ReplicaAccess;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -115,7 +116,10 @@ final class ArchiveCleaner {
           RetentionState state = replica.getState();
           if (isCurrent.getAsBoolean()
               && Math.min(toOffset, state.getHeldOffsets().getFirst()) > state.getFloor().offset()) {
-            replica.proposeCommand(new LeaderCommand.ExpireArchive(toOffset, settings.archiveRetainMillis()), _ -> {});
+            new PolicyInheritance(replica).inheritPolicy(problem -> problem.ifPresentOrElse(
+                failure -> LOGGER.warn("archive-retain waits for the next attempt: {}", failure.message()),
+                () -> replica.proposeCommand(new LeaderCommand.ExpireArchive(toOffset, settings.archiveRetainMillis()),
+                    _ -> {})));
           }
         }, failure -> LOGGER.warn("archive-retain is not applied until the next attempt: {}", failure.message()));
   }

@@ -38,6 +38,7 @@ final class PlannerDriver {
 
   private final ReplicaAccess replica;
   private final UploadCoordinator uploads;
+  private final PartitionCuts partitionCuts;
   private final BudgetRequests budgetRequests = new BudgetRequests();
   private final TrimDelay trimDelay = new TrimDelay();
   private boolean planScheduled;
@@ -52,6 +53,7 @@ final class PlannerDriver {
   PlannerDriver(ReplicaAccess replica, UploadCoordinator uploads) {
     this.uploads = uploads;
     this.replica = replica;
+    partitionCuts = new PartitionCuts(replica);
   }
 
   /** Plans after the current task; repeated calls share one plan. */
@@ -68,6 +70,7 @@ final class PlannerDriver {
   void runPlanner() {
     Leader leader = replica.findReadyLeader();
     RetentionState state = replica.getState();
+    partitionCuts.refreshDeclarations(leader != null && !state.isDeleted());
     if (leader == null || state.isDeleted()) {
       pressure = null;
       state.setRequestedBudgetBytes(0);
@@ -94,12 +97,16 @@ final class PlannerDriver {
     long nowNanos = replica.getNanoTime();
     boolean awaitsBudget = replica.getState().getRequestedBudgetBytes() > 0 || trimDelay.isPending(nowNanos)
         || pressure != null && nowNanos - pressure.startNanos() < 2 * BUDGET_TIMEOUT_NANOS;
-    return Deadlines.createIf(awaitsBudget, nowNanos);
+    return Deadlines.findEarliest(Deadlines.createIf(awaitsBudget, nowNanos), partitionCuts.getDeadlineNanos());
   }
 
   /** Refuses a command that the budget has no room for, and adds the leader's facts to a trim. */
   boolean interceptCommand(LogRequest.Control request, Responder responder) {
     Leader leader = replica.findReadyLeader();
+    if (leader == null && partitionCuts.needsPolicy(request.command())) {
+      responder.respond(replica.context().replica().createNotLeaderFailure());
+      return true;
+    }
     if (leader == null || replica.getLogId() == LogDescriptor.METADATA_LOG_ID) {
       return false;
     }
@@ -130,8 +137,14 @@ final class PlannerDriver {
       }
       responder.respond(refusal.get());
     } else if (request.command() instanceof PolicyCommand.Trim trim) {
-      LeaderCommand cut = createPlanner(leader, 0).planTrim(request.actor(), trim.toOffset(), request.token());
-      replica.context().replica().propose(Proposal.Control.ofLeaderCommand(request, cut, responder::respond));
+      // A consumer that partition 0 registers after its answer may need the records that are appended from now on.
+      long toOffset = partitionCuts.needsPolicy(trim)
+          ? Math.min(trim.toOffset(), leader.getTail().getEndOffset())
+          : trim.toOffset();
+      LeaderCommand cut = createPlanner(leader, 0).planTrim(request.actor(), toOffset, request.token());
+      partitionCuts.proposeRequest(Proposal.Control.ofLeaderCommand(request, cut, responder::respond), true);
+    } else if (partitionCuts.needsPolicy(request.command())) {
+      partitionCuts.proposeRequest(Proposal.Control.ofRequest(request, responder::respond), false);
     } else if (request.command() instanceof SnapshotCommand.BeginSnapshot begin && begin.sizeBytes() > 0) {
       proposeUpload(request, begin, responder);
     } else {
@@ -193,7 +206,14 @@ final class PlannerDriver {
       pressure = null;
     }
     commandPending = true;
-    replica.proposeCommand(command, _ -> commandPending = false);
+    if (partitionCuts.needsPolicy(command)) {
+      partitionCuts.proposeCut(command, () -> {
+        commandPending = false;
+        schedulePlan();
+      });
+    } else {
+      replica.proposeCommand(command, _ -> commandPending = false);
+    }
   }
 
   private void updateRequestedBudget(long blockedBytePosition) {

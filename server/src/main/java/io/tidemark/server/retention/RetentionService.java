@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.AppendTimes;
+import io.tidemark.core.retention.PartitionPolicies;
 import io.tidemark.core.retention.RetentionExplainer;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -177,6 +178,7 @@ public final class RetentionService implements ReplicaService {
           explain.knowsArchiveHolder() ? explainer.explainRetention()
               : explainer.explainRetention().withoutArchiveHolder()));
       case Query.FindStart find -> responder.respond(state.findStart(find.consumerName(), replica.getExtent()));
+      case Query.GetLogPolicy _ -> responder.respond(PartitionPolicies.getLogPolicy(state));
       case Query.GetUsage _ -> responder.respond(explainer.describeUsage());
       case Query.ListDecisions list -> decisions.listDecisions(list.fromId(), responder);
       case Query.FindDecision find -> decisions.findDecision(find.offset(), responder);

@@ -36,6 +36,7 @@ public final class Permissions {
       case SessionCommand.DeleteSession _ -> admin;
       case SessionCommand _ -> Permission.of(Right.APPEND, logName);
       case ConsumerCommand.RegisterConsumer register -> Permission.ofCheckpoint(logName, register.name());
+      case ConsumerCommand.DeclareConsumer declare -> Permission.ofCheckpoint(logName, declare.name());
       case ConsumerCommand.OpenConsumer open -> Permission.ofCheckpoint(logName, open.name());
       case ConsumerCommand.Checkpoint checkpoint -> Permission.ofCheckpoint(logName, checkpoint.name());
       case ConsumerCommand.RewindConsumer rewind -> Permission.ofCheckpoint(logName, rewind.name());

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
-import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
@@ -106,21 +105,6 @@ class PartitionedLogTest extends RestoreScenario {
     commitCommand(consumed, new ConsumerCommand.UnregisterConsumer("billing"));
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(listLogs()).isEmpty();
-  }
-
-  /** A known issue: a partition does not know the consumers of partition 0, where a registration begins. */
-  @Test
-  void expectedToFailInterruptedRegistrationHoldsTheFloorOfEveryPartition() {
-    startCluster(5, 5);
-    List<Response.LogLocation> partitions = createPartitions(2);
-    commitCommand(partitions.getLast(), new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "position")));
-    appendValue(partitions.getLast(), "unread");
-    commitCommand(partitions.getFirst(), new ConsumerCommand.RegisterConsumer("billing", 0, false, "", ""));
-    commitCommand(partitions.getLast(), new PolicyCommand.Trim(1));
-    var offsets = (Response.Offsets) awaitResult(
-        cluster.client.getAsyncClient().queryLog(partitions.getLast(), new Query.GetOffsets(), TIMEOUT));
-
-    assertThatThrownBy(() -> assertThat(offsets.floorOffset()).isZero()).isInstanceOf(AssertionError.class);
   }
 
   private List<Response.LogLocation> listLogs() {

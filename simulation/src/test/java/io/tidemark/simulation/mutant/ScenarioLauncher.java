@@ -16,7 +16,8 @@ final class ScenarioLauncher {
       List.of("io.tidemark.simulation.cluster.RecreatedLogTest", "io.tidemark.simulation.cluster.PartitionedLogTest",
           "io.tidemark.simulation.cluster.DiscardedMembershipTest", "io.tidemark.simulation.cluster.RestoreTest",
           "io.tidemark.simulation.disk.WriteAheadLogTest", "io.tidemark.simulation.cluster.LateCommandTest",
-          "io.tidemark.simulation.cluster.RestoredOffsetTest", "io.tidemark.simulation.cluster.RestoredConsumerTest");
+          "io.tidemark.simulation.cluster.RestoredOffsetTest", "io.tidemark.simulation.cluster.RestoredConsumerTest",
+          "io.tidemark.simulation.cluster.PartitionPolicyTest");
 
   private ScenarioLauncher() {}
 

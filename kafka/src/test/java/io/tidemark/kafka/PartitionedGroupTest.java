@@ -1,0 +1,39 @@
+package io.tidemark.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.TidemarkAdmin;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** A group that one partition shows holds the floor of every partition of its topic. */
+@ExtendWith(SharedCluster.class)
+class PartitionedGroupTest {
+  @Test
+  void commitToOnePartitionHoldsThePartitionsThatRefuseTheGroup(TestCluster cluster) throws IOException {
+    TidemarkAdmin admin = cluster.getAdmin();
+    admin.createPartitionedLog("declared", 3, Map.of("snapshot-policy", "position", "max-bytes", "16MiB"));
+    List<String> cutPartitions = List.of("declared:0", "declared:2");
+    for (String partition : cutPartitions) {
+      cluster.appendRecords(partition, 1);
+      assertThat(admin.trimLog(partition).floorOffset()).isOne();
+      cluster.appendRecords(partition, 1);
+    }
+    try (WireClient client = cluster.connectTo(1)) {
+      OffsetCommitRequestData commit = Requests.createCommit("billing", "declared", 0);
+      commit.topics().getFirst().partitions().getFirst().setPartitionIndex(1);
+      OffsetCommitResponseData response = client.call(commit);
+      assertThat(response.topics().getFirst().partitions().getFirst().errorCode()).isZero();
+    }
+    assertThat(cutPartitions).allSatisfy(partition -> assertThat(admin.trimLog(partition).floorOffset()).isOne());
+
+    admin.unregisterConsumer("declared", "billing");
+    assertThat(cutPartitions).allSatisfy(partition -> assertThat(admin.trimLog(partition).floorOffset()).isEqualTo(2));
+    admin.deleteLog("declared");
+  }
+}
