@@ -30,7 +30,7 @@
       <artifactId>tidemark-storage</artifactId>
       <classifier>simulated-disk</classifier>
     </dependency>
-    <!-- A mutant names WriteAheadLogTest. -->
+    <!-- Mutants name SharedSegmentsTest. -->
     <dependency>
       <groupId>io.tidemark</groupId>
       <artifactId>tidemark-storage</artifactId>

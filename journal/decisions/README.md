@@ -81,3 +81,4 @@
 | [152 Fair overload](152-fair-overload.md) | A commit window bounded in time, fair queueing, and a definite error |
 | [155 Proxy recovery](155-proxy-recovery.md) | Why a lag of seconds did not end |
 | [185 Partitions inherit before a cut](185-partitions-inherit-before-a-cut.md) | Why an interrupted registration loses nothing |
+| [180 Shared segments](180-shared-segments.md) | Writing quiet logs once; epochs, compaction and its limits |

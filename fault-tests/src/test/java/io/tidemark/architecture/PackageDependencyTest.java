@@ -28,7 +28,7 @@ class PackageDependencyTest {
 
   @Test
   void storagePackagesDependOnlyOnLowerLayers() {
-    checkLayers("storage", "fs", "io", "marker", "blob", "segment", "recovery", "wal", "write", ROOT_PACKAGE);
+    checkLayers("storage", "fs", "io", "marker", "blob", "shared", "segment", "recovery", "wal", "write", ROOT_PACKAGE);
   }
 
   @Test

@@ -170,6 +170,6 @@ public final class Node {
 
   private static DataDirectory openDataDirectory(NodeConfig config, StorageContext storage) throws IOException {
     return DataDirectory.open(storage, config.dataDirectory(), config.clusterId(), config.nodeId(),
-        config.reuseSegments(), config.getWalOptions());
+        config.reuseSegments(), config.getSharedFlushOptions());
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
@@ -15,9 +16,15 @@ import io.tidemark.storage.io.StorageListener;
 import io.tidemark.storage.recovery.RecoveredReplica;
 import io.tidemark.storage.recovery.ReplicaDirectory;
 import io.tidemark.storage.segment.IndexCache;
-import io.tidemark.storage.wal.WalOptions;
+import io.tidemark.storage.segment.SegmentWriteBack;
+import io.tidemark.storage.shared.SharedEpochs;
+import io.tidemark.storage.shared.SharedFlushOptions;
+import io.tidemark.storage.shared.SharedLogIndex;
+import io.tidemark.storage.shared.SharedSegments;
+import io.tidemark.storage.wal.VoteTable;
 import io.tidemark.storage.wal.WalReplay;
-import io.tidemark.storage.wal.WriteAheadLog;
+import io.tidemark.storage.write.EpochPlanner;
+import io.tidemark.storage.write.FlushRouter;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
@@ -30,6 +37,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,14 +68,16 @@ public final class DataDirectory implements Closeable {
   private final long capacityBytes;
   private final HostedLogIds history;
   private final Tombstones tombstones;
-  private final WriteAheadLog wal;
+  private final WalReplay walReplay;
+  private final VoteTable voteTable;
+  private final SharedSegments sharedSegments;
   private final Map<Long, Long> initialBytesByLogId = new HashMap<>();
   private final IndexCache indexCache = new IndexCache();
   /** Discarded files are deleted while their replica runs, which can overlap with its removal. */
   private final Object discardedFilesLock = new Object();
 
   private DataDirectory(StorageContext context, Path root, Identity identity, Closeable lock, boolean reuseSegments,
-      WalOptions walOptions) throws IOException {
+      SharedFlushOptions sharedFlushOptions) throws IOException {
     FileSystem fileSystem = context.fileSystem();
     this.context = context;
     this.logsPath = root.resolve("logs");
@@ -91,8 +102,12 @@ public final class DataDirectory implements Closeable {
     for (long logId : listLogIds()) {
       initialBytesByLogId.put(logId, FileOperations.measureBytes(fileSystem, getReplicaDirectory(logId).path()));
     }
-    this.wal = new WriteAheadLog(context, root.resolve("wal"), walOptions.limitToDisk(capacityBytes),
-        logId -> replicaNames.contains(Long.toString(logId)));
+    Predicate<Long> isStored = logId -> replicaNames.contains(Long.toString(logId));
+    walReplay = new WalReplay(context, root.resolve("wal"), isStored);
+    voteTable = new VoteTable(context, root.resolve("wal").resolve("votes"),
+        sharedFlushOptions.mode() != SharedFlushOptions.Mode.OFF, isStored);
+    sharedSegments =
+        new SharedSegments(context, root.resolve("shared"), sharedFlushOptions.limitToDisk(capacityBytes), isStored);
   }
 
   /**
@@ -101,12 +116,12 @@ public final class DataDirectory implements Closeable {
    * @throws IOException if another process uses it, or it belongs to another cluster, node, release or program
    */
   public static DataDirectory open(StorageContext context, Path root, String clusterId, int nodeId) throws IOException {
-    return open(context, root, clusterId, nodeId, true, WalOptions.DISABLED);
+    return open(context, root, clusterId, nodeId, true, SharedFlushOptions.DISABLED);
   }
 
   /** Like the other {@code open}; without {@code reuseSegments}, every segment gets a newly allocated file. */
   public static DataDirectory open(StorageContext context, Path root, String clusterId, int nodeId,
-      boolean reuseSegments, WalOptions walOptions) throws IOException {
+      boolean reuseSegments, SharedFlushOptions sharedFlushOptions) throws IOException {
     FileSystem fileSystem = context.fileSystem();
     Path absoluteRoot = root.toAbsolutePath();
     FileOperations.createDirectories(fileSystem, absoluteRoot);
@@ -120,7 +135,7 @@ public final class DataDirectory implements Closeable {
         "data directory " + absoluteRoot + " is in use by another process; stop it or use another directory"));
     try {
       return new DataDirectory(context, absoluteRoot, new Identity(clusterId, nodeId, FormatVersion.CURRENT), lock,
-          reuseSegments, walOptions);
+          reuseSegments, sharedFlushOptions);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -135,6 +150,11 @@ public final class DataDirectory implements Closeable {
   /** Returns the space that the directory occupied when it was opened, plus the free space at that time. */
   public long getCapacityBytes() {
     return capacityBytes;
+  }
+
+  /** Lets the shared segments use a part of the space that the logs leave unused. */
+  public void setUnusedSpace(LongSupplier getUnusedBytes) {
+    sharedSegments.setUnusedSpace(getUnusedBytes);
   }
 
   /** Returns the size that the log's files had when the directory was opened. Does not block. */
@@ -214,11 +234,16 @@ public final class DataDirectory implements Closeable {
       replica.createFiles(descriptor, isFounder ? HardState.FOUNDING : HardState.LOST);
     }
     history.recordOpening(creationVersion);
-    RecoveredReplica recovered = WalReplay.recoverReplica(replica, descriptor, wal);
+    long logId = descriptor.logId();
+    SharedLogIndex sharedIndex = sharedSegments.getIndex(logId);
+    RecoveredReplica recovered = walReplay.recoverReplica(replica, descriptor, sharedIndex);
+    SharedEpochs epochs = removeEntriesAfterTail(recovered, sharedIndex);
+    recovered = voteTable.recoverVote(logId, recovered);
     // The context's random generator need not be thread-safe.
     synchronized (this) {
-      return new ReplicaStore(replica, recovered, indexCache, reuseSegments, descriptor.logId(), wal, eventLoop,
-          listener);
+      var shared = new FlushRouter.SharedStorage(sharedSegments, voteTable, sharedIndex,
+          new EpochPlanner(sharedIndex, epochs, context.random().nextLong()));
+      return new ReplicaStore(replica, recovered, indexCache, reuseSegments, logId, shared, eventLoop, listener);
     }
   }
 
@@ -230,13 +255,18 @@ public final class DataDirectory implements Closeable {
     long logId = descriptor.logId();
     ReplicaDirectory replica = getReplicaDirectory(logId);
     if (containsReplica(logId) && !containsDiscardedFiles(logId)) {
-      // The write-ahead log may hold the only local copy of the newest entries.
-      WalReplay.recoverReplica(replica, replica.readDescriptor().orElse(descriptor), wal);
+      // The shared segments may hold the only local copy of some entries.
+      SharedLogIndex sharedIndex = sharedSegments.getIndex(logId);
+      RecoveredReplica recovered =
+          walReplay.recoverReplica(replica, replica.readDescriptor().orElse(descriptor), sharedIndex);
+      removeEntriesAfterTail(recovered, sharedIndex);
+      voteTable.recoverVote(logId, recovered);
+      sharedIndex.readAllEntries(new SegmentWriteBack(context, recovered.directory())::writeEntries);
       FileOperations.renameDurably(context.fileSystem(), replica.path(), getDiscardedPath(logId));
     } else {
       replica.deleteFiles();
     }
-    wal.releaseChunks(logId, Integer.MAX_VALUE);
+    releaseEntries(logId);
   }
 
   public boolean containsDiscardedFiles(long logId) throws IOException {
@@ -259,16 +289,16 @@ public final class DataDirectory implements Closeable {
   public void deleteReplica(long logId) throws IOException {
     deleteDiscardedFiles(logId);
     getReplicaDirectory(logId).deleteFiles();
-    wal.getVoteTable().removeRow(logId);
-    wal.releaseChunks(logId, Integer.MAX_VALUE);
+    voteTable.removeRow(logId);
+    releaseEntries(logId);
   }
 
   /** Atomically and durably replaces a replica, which may be missing, by a tombstone. */
   public void retireReplica(long logId, Membership removal) throws IOException {
     deleteDiscardedFiles(logId);
     tombstones.replaceReplica(getReplicaDirectory(logId).path(), logId, removal.index());
-    wal.getVoteTable().removeRow(logId);
-    wal.releaseChunks(logId, Integer.MAX_VALUE);
+    voteTable.removeRow(logId);
+    releaseEntries(logId);
   }
 
   /** Returns whether {@code descriptor} is older than the removal of this node's replica. Does not block. */
@@ -285,8 +315,29 @@ public final class DataDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     try (lock) {
-      wal.close();
+      sharedSegments.close();
     }
+  }
+
+  /**
+   * Shared segments may hold entries after a write that did not finish, or after damage. None may continue, or hide,
+   * the entries that replace them. Returns the epochs that remain.
+   */
+  private SharedEpochs removeEntriesAfterTail(RecoveredReplica replica, SharedLogIndex sharedIndex) throws IOException {
+    LogTail tail = replica.log().tail();
+    replica.directory().truncateSuffix(tail);
+    SharedEpochs epochs = sharedIndex.getEpochs();
+    if (sharedIndex.findLoggedEndPosition(epochs) > tail.bytePosition()) {
+      epochs = epochs.closeAt(tail.bytePosition());
+      epochs.updateFile(context.fileSystem(), replica.directory().getPath());
+      sharedIndex.applyEpochs(epochs);
+    }
+    return epochs;
+  }
+
+  private void releaseEntries(long logId) throws IOException {
+    sharedSegments.removeLog(logId);
+    walReplay.removeLog(logId);
   }
 
   private ReplicaDirectory getReplicaDirectory(long logId) {

@@ -2,6 +2,7 @@ package io.tidemark.storage;
 
 import io.tidemark.core.log.CapturedRaftSnapshot;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.storage.io.StorageContext;
@@ -12,12 +13,14 @@ import io.tidemark.storage.segment.EntryScan;
 import io.tidemark.storage.segment.IndexCache;
 import io.tidemark.storage.segment.LogDirectory;
 import io.tidemark.storage.segment.LogMaintenance;
-import io.tidemark.storage.write.FlushRouter;
+import io.tidemark.storage.segment.Segment;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -46,7 +49,7 @@ final class LogReader {
   private final StorageListener listener;
   private final IndexCache indexCache;
   private final LogMaintenance maintenance;
-  private final FlushRouter flushRouter;
+  private final SharedLogIndex sharedIndex;
   private final Set<PendingRead> pendingReads = new LinkedHashSet<>();
   private final Map<Long, CapturedRaftSnapshot> unwrittenCheckpoints = new HashMap<>();
   private LogDirectory directory;
@@ -55,8 +58,8 @@ final class LogReader {
   private long lastCheckpointIndex;
 
   LogReader(StorageContext context, TaskScope scope, StorageListener listener, IndexCache indexCache,
-      LogMaintenance maintenance, FlushRouter flushRouter, RecoveredReplica replica) {
-    this.flushRouter = flushRouter;
+      LogMaintenance maintenance, SharedLogIndex sharedIndex, RecoveredReplica replica) {
+    this.sharedIndex = sharedIndex;
     this.context = context;
     this.scope = scope;
     this.listener = listener;
@@ -80,6 +83,12 @@ final class LogReader {
   boolean isCheckpointWritten(long index) {
     return index >= startIndex && index <= lastCheckpointIndex && !unwrittenCheckpoints.containsKey(index)
         && !directory.isCheckpointOmitted(index);
+  }
+
+  /** Offers an entry that the writer does not see to the sparse index of its segment. */
+  void addScanPoint(EntryHeader header) {
+    Segment segment = Objects.requireNonNull(directory.findSegment(header.index()));
+    Objects.requireNonNull(segment.getUnsealedIndex()).addSharedEntry(header);
   }
 
   void handleTruncation(long lastIndex) {
@@ -147,11 +156,7 @@ final class LogReader {
     }
     PendingRead read = new PendingRead(request.maxIndex());
     pendingReads.add(read);
-    EntryScan scan = new EntryScan(context, indexCache, maintenance, directory, request);
-    flushRouter.runWhenWritten(request.maxIndex(), () -> startScan(scan, read, onRead));
-  }
-
-  private void startScan(EntryScan scan, PendingRead read, Consumer<List<Entry>> onRead) {
+    EntryScan scan = new EntryScan(context, indexCache, sharedIndex, maintenance, directory, request);
     scope.submitTask(context.readExecutor(), scan::execute, () -> scope.postCallback(() -> {
       pendingReads.remove(read);
       if (scan.getDamagedIndex() <= read.maxIndex && scan.getDamagedIndex() > startIndex) {

@@ -25,10 +25,10 @@ import io.tidemark.storage.segment.LogDirectory;
 import io.tidemark.storage.segment.LogMaintenance;
 import io.tidemark.storage.segment.SegmentSpace;
 import io.tidemark.storage.segment.SparePool;
-import io.tidemark.storage.wal.WriteAheadLog;
+import io.tidemark.storage.shared.SharedLogIndex;
 import io.tidemark.storage.write.FlushRouter;
 import io.tidemark.storage.write.LogWriter;
-import io.tidemark.storage.write.ReplayReservation;
+import io.tidemark.storage.write.SpaceReservation;
 import io.tidemark.storage.write.WriteOperation;
 import io.tidemark.storage.write.WriteQueue;
 import java.io.IOException;
@@ -49,6 +49,7 @@ public final class ReplicaStore implements LogStorage {
   private final SparePool spares;
   private final LogMaintenance maintenance;
   private final FlushRouter flushRouter;
+  private final SharedLogIndex sharedIndex;
   private final LogReader reader;
   private final FileBlobStore blobStore;
   /** The end of the log once all queued operations are done. */
@@ -58,7 +59,7 @@ public final class ReplicaStore implements LogStorage {
   private boolean trimming;
 
   ReplicaStore(ReplicaDirectory directory, RecoveredReplica replica, IndexCache indexCache, boolean reuseSegments,
-      long logId, WriteAheadLog wal, Executor eventLoop, StorageListener listener) throws IOException {
+      long logId, FlushRouter.SharedStorage shared, Executor eventLoop, StorageListener listener) throws IOException {
     context = directory.context();
     recoveredLog = replica.log();
     queuedTail = recoveredLog.tail();
@@ -70,10 +71,15 @@ public final class ReplicaStore implements LogStorage {
     Executor maintenanceQueue = new SerialExecutor(context.maintenanceExecutor());
     spares = new SparePool(context.fileSystem(), reuseSegments, space);
     maintenance = new LogMaintenance(context.fileSystem(), scope, maintenanceQueue, spares);
-    flushRouter = new FlushRouter(logId, directory, scope, new WriteQueue(scope, context.writeExecutor(),
-        new LogWriter(context, scope, maintenance, spares, space, replica), wal), wal,
-        new ReplayReservation(space, recoveredLog.checkpoint().tail().bytePosition()), recoveredLog.hardState());
-    reader = new LogReader(context, scope, listener, indexCache, maintenance, flushRouter, replica);
+    sharedIndex = shared.index();
+    sharedIndex.releaseBefore(undeletedBytePosition);
+    long unsealedPosition = recoveredLog.checkpoint().tail().bytePosition();
+    sharedIndex.setUnsealedPosition(unsealedPosition);
+    reader = new LogReader(context, scope, listener, indexCache, maintenance, sharedIndex, replica);
+    var writer = new LogWriter(context, scope, maintenance, spares, space, replica);
+    flushRouter = new FlushRouter(logId, scope,
+        new WriteQueue(scope, context.writeExecutor(), writer, shared.segments()),
+        shared, new SpaceReservation(space, spares, unsealedPosition), reader::addScanPoint, recoveredLog.hardState());
     blobStore = new FileBlobStore(context, scope, maintenance::executeInOrder, directory.getBlobPath());
     space.setStartPosition(undeletedBytePosition);
     space.setEndPosition(queuedTail.bytePosition());
@@ -136,9 +142,9 @@ public final class ReplicaStore implements LogStorage {
     releaseExcessSpace();
   }
 
-  /** Moves the entries that only the write-ahead log holds to their segment, which frees their memory. */
-  public void startWriteBack() {
-    flushRouter.startWriteBack();
+  /** Reports that the log has had no entry for a while, so that its shared entries may move to its own segments. */
+  public void markIdle() {
+    flushRouter.markIdle();
   }
 
   @Override
@@ -153,8 +159,13 @@ public final class ReplicaStore implements LogStorage {
     startVerified = true;
     reader.handleDeletion(start.getIndex());
     space.setStartPosition(start.bytePosition());
-    maintenance.deleteSegmentsBefore(reader.getDirectory(), start.getIndex(),
-        () -> recordDeletion(start.bytePosition()));
+    LogDirectory generation = reader.getDirectory();
+    maintenance.deleteSegmentsBefore(generation, start.getIndex(), () -> {
+      recordDeletion(start.bytePosition());
+      if (generation.equals(reader.getDirectory())) {
+        sharedIndex.releaseBefore(start.bytePosition());
+      }
+    });
   }
 
   @Override

@@ -7,7 +7,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
-import io.tidemark.storage.wal.WalOptions;
+import io.tidemark.storage.shared.SharedFlushOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,7 +30,7 @@ class HardLinkTest {
   void changesNoFileThatHasAnotherLink() throws IOException {
     List<Entry> entries = RealReplica.createLog(ENTRIES_PER_SEGMENT, IntStream.range(0, 40).map(_ -> 3000));
     Path dataDirectory = root.resolve("data");
-    try (RealReplica replica = new RealReplica(dataDirectory, true, WalOptions.Mode.ALWAYS)) {
+    try (RealReplica replica = new RealReplica(dataDirectory, true, SharedFlushOptions.Mode.ALWAYS)) {
       entries.subList(0, 14).forEach(entry -> appendEntry(replica, entry, false));
     }
     Map<Path, byte[]> expectedContents = new TreeMap<>();
@@ -41,7 +41,7 @@ class HardLinkTest {
       }
     }
 
-    try (RealReplica replica = new RealReplica(dataDirectory, true, WalOptions.Mode.ALWAYS)) {
+    try (RealReplica replica = new RealReplica(dataDirectory, true, SharedFlushOptions.Mode.ALWAYS)) {
       replica.writeDurably(store -> store.saveHardState(new HardState(3, true, false)));
       entries.subList(14, 40).forEach(entry -> appendEntry(replica, entry, true));
       assertThat(replica.readRange(37, 40)).isEqualTo(entries.subList(36, 40));

@@ -14,7 +14,7 @@ import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.storage.fs.RealFileSystem;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.io.StorageListener;
-import io.tidemark.storage.wal.WalOptions;
+import io.tidemark.storage.shared.SharedFlushOptions;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -40,13 +40,13 @@ public final class RealReplica implements StorageListener, AutoCloseable {
   private final ReplicaStore store;
 
   public RealReplica(Path root, boolean directIo) throws IOException {
-    this(root, directIo, WalOptions.Mode.OFF);
+    this(root, directIo, SharedFlushOptions.Mode.OFF);
   }
 
-  RealReplica(Path root, boolean directIo, WalOptions.Mode sharedFlushMode) throws IOException {
+  RealReplica(Path root, boolean directIo, SharedFlushOptions.Mode sharedFlushMode) throws IOException {
     directory = DataDirectory.open(
         new StorageContext(new RealFileSystem(directIo), pool, pool, pool, ALLOCATOR, new SplittableRandom(1)), root,
-        "cluster", 1, true, new WalOptions(sharedFlushMode, 64 << 10));
+        "cluster", 1, true, new SharedFlushOptions(sharedFlushMode, 64 << 10, 0));
     store = directory.openReplica(DESCRIPTOR, eventLoop, this);
   }
 

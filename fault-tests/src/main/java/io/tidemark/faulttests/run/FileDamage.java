@@ -52,11 +52,11 @@ record FileDamage(Path file, long position, byte[] damagedBytes) {
   }
 
   /**
-   * Returns whether an active node no longer depends on the damaged bytes. The files of the write-ahead log matter only
-   * to the next start; any other file has to be rewritten or deleted.
+   * Returns whether an active node no longer depends on the damaged bytes. A repair of a shared entry writes its
+   * log's own segment, and the epochs matter only to the next start; any other file has to be rewritten or deleted.
    */
   boolean isRepaired() {
-    if (getType(file).equals(".wal") || getType(file).equals("wal-epoch")) {
+    if (file.resolveSibling("").endsWith("shared") || getType(file).equals("shared-epochs")) {
       return true;
     }
     try {

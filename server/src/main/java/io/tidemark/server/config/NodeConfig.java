@@ -4,7 +4,7 @@ import io.tidemark.core.consensus.RelayMode;
 import io.tidemark.core.consensus.Timeouts;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.storage.wal.WalOptions;
+import io.tidemark.storage.shared.SharedFlushOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Path;
@@ -28,6 +28,7 @@ import java.util.stream.Stream;
  * @param leaderStallTimeout how long a leader's disk may stall before it transfers leadership
  * @param tailCacheBytes memory for recent entries, which tail readers and followers share
  * @param maxUnflushedBytes memory for entries that wait for the disk
+ * @param sharedSegmentBytes the space that shared segments may take while the logs leave three times as much unused
  * @param trustDisksAfter how long a log without a quorum waits before it trusts unproven disks; if absent, forever
  * @param httpListenAddress present if the node serves HTTP
  * @param insecure whether the node may listen on a non-loopback address without TLS
@@ -39,11 +40,12 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond, boolean limitReaders,
     long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
-    WalOptions.Mode sharedFlush, RelayMode rackRelay, CoalescingMode coalescing, boolean busyPolling,
+    SharedFlushOptions.Mode sharedFlush, long sharedSegmentBytes, RelayMode rackRelay, CoalescingMode coalescing,
+    boolean busyPolling,
     ControllerConfig controller, ArchiveConfig archive, Optional<Duration> trustDisksAfter,
     Optional<Address> httpListenAddress,
     boolean insecure, SecurityConfig security) {
-  private static final long MAX_WAL_BYTES = 256 << 20;
+  private static final long MAX_RESERVED_SHARED_BYTES = 256 << 20;
 
   /**
    * Parses settings. Letter case of keys and surrounding spaces do not matter, and relative paths resolve against the
@@ -112,11 +114,10 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     return peerAddresses.getOrDefault(peer.nodeId(), peer.address());
   }
 
-  /**
-   * Returns the options of the write-ahead log, whose entries stay in memory about as long as those of a tail cache.
-   */
-  public WalOptions getWalOptions() {
-    WalOptions options = new WalOptions(sharedFlush, Math.min(2 * tailCacheBytes, MAX_WAL_BYTES));
+  /** Returns the options of the shared segments. Compaction buffers several, so they follow the cache. */
+  public SharedFlushOptions getSharedFlushOptions() {
+    var options = new SharedFlushOptions(sharedFlush, Math.min(2 * tailCacheBytes, MAX_RESERVED_SHARED_BYTES),
+        sharedSegmentBytes);
     return diskCapacityBytes > 0 ? options.limitToDisk(diskCapacityBytes) : options;
   }
 

@@ -7,7 +7,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.storage.wal.WalOptions;
+import io.tidemark.storage.shared.SharedFlushOptions;
 import io.tidemark.transport.tls.TlsFiles;
 import java.nio.file.Path;
 import java.util.List;
@@ -69,7 +69,8 @@ final class NodeConfigParser {
         parseValue(NodeSetting.SCRUB_BYTES_PER_SECOND, Units::parseSize),
         parseValue(NodeSetting.DIRECT_IO, SettingValues::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, SettingValues::parseBoolean),
-        parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, WalOptions.Mode.values())),
+        parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, SharedFlushOptions.Mode.values())),
+        parseValue(NodeSetting.SHARED_SEGMENT_BYTES, Units::parseSize),
         parseValue(NodeSetting.RACK_RELAY, text -> SettingValues.parseMode(text, RelayMode.values())),
         parseValue(NodeSetting.COALESCING, text -> SettingValues.parseMode(text, CoalescingMode.values())),
         parseValue(NodeSetting.BUSY_POLLING, SettingValues::parseBoolean),

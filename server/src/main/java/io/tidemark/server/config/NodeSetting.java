@@ -45,6 +45,7 @@ public enum NodeSetting {
   LEADER_BALANCE_INTERVAL("30s"),
   CATALOG_SNAPSHOT_RECORDS("1000"),
   SHARED_FLUSH("auto"),
+  SHARED_SEGMENT_BYTES("16GiB"),
   RACK_RELAY("auto"),
   COALESCING("auto"),
   /**

@@ -362,7 +362,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   private void scheduleIdleTimer(long now) {
     boolean isLingering = now - lingerEndNanos < 0;
     if (!isLingering) {
-      setup.store().startWriteBack();
+      setup.store().markIdle();
     }
     OptionalLong deadline = Deadlines.findEarliest(services.getDeadlineNanos(),
         Deadlines.createIf(isLingering, Deadlines.roundUp(now + 1, Deadlines.CLEANUP_RESOLUTION_NANOS)));

@@ -60,6 +60,7 @@ public final class ReplicaManager {
     layout = new LoopLayout(loops.size());
     space =
         new NodeSpace(config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes());
+    dataDirectory.setUnusedSpace(space::getUnusedBytes);
     bootNonce = new BootNonce(environment);
     markers = new PersistentMarkerService(config, environment.markerStore(), services.serviceLoop());
     loops.forEach(loop -> replicasByLoop.put(loop, new ConcurrentHashMap<>()));

@@ -80,6 +80,11 @@ public final class NodeSpace {
     limitBytes = SpaceDivision.computeUsableBytes(capacityBytes) + SpaceDivision.LOG_OVERHEAD_BYTES;
   }
 
+  /** Returns how much of the logs' part of the disk no replica takes. */
+  public long getUnusedBytes() {
+    return Math.max(0, limitBytes - usedBytes.get());
+  }
+
   /** Adds a replica whose files take {@code initialBytes}. It is removed by setting its use to 0. */
   public Account openAccount(long initialBytes) {
     Account account = new Account();

@@ -20,9 +20,9 @@ final class DamageTracker {
   /** The damaged files that no recovery has read since, each with the process that ran when it was damaged. */
   private final Map<Path, Optional<SimulatedProcess>> unrecoveredFiles = new TreeMap<>();
   private final Map<Long, Long> recoveryNanosByLogId = new TreeMap<>();
-  /** When each file was last damaged. A replica's directory stands for its records in the write-ahead log. */
+  /** When each file was last damaged. A replica's directory stands for its records in the shared segments. */
   private final Map<Path, Long> damageNanosByPath = new TreeMap<>();
-  /** The files that were damaged while this process ran. In the write-ahead log, damage also hides later records. */
+  /** The files that were damaged while this process ran. In a shared segment, damage also hides later records. */
   private final Set<Path> filesDamagedInProcess = new TreeSet<>();
   private long lastDamageNanos = -1;
   private long lastReplacementNanos = -1;
@@ -86,7 +86,7 @@ final class DamageTracker {
   }
 
   private void recordLoggedReplicas(Path file, @Nullable SimulatedProcess process) {
-    WalInspection.findLoggedLogIds(fileSystem, file)
+    SharedSegmentInspection.findLoggedLogIds(fileSystem, file)
         .forEach(logId -> recordDamagedPath(replicaPathResolver.apply(logId), process));
   }
 

@@ -18,8 +18,8 @@ final class CommitIsDurable extends Invariant {
   private static final int SEGMENT_HEADER_BYTES = 128;
   /** A segment stores the first checksum of a frame salted. */
   private static final int SALTED_BYTES = Integer.BYTES;
-  /** A log id, an epoch and a checksum precede each frame in the write-ahead log. */
-  private static final int WAL_PREFIX_BYTES = Long.BYTES + 2 * Integer.BYTES;
+  /** A log id, an epoch and a checksum precede each frame in a shared segment. */
+  private static final int RECORD_PREFIX_BYTES = Long.BYTES + 2 * Integer.BYTES;
 
   private final List<? extends NodeDisk> disks;
 
@@ -45,12 +45,12 @@ final class CommitIsDurable extends Invariant {
     requireMajority(log, voterSets, entry.header(),
         disk -> disk.getLastEntryLossNanos(log.getLogId()) >= log.getAppendNanos(entry) || disk
             .getFileSystem().containsDurably(disk.getReplicaPath(log.getLogId()), filePosition + SALTED_BYTES, content)
-            || isInWriteAheadLog(disk, log.getLogId(), entry));
+            || isInSharedSegment(disk, log.getLogId(), entry));
   }
 
-  private static boolean isInWriteAheadLog(NodeDisk disk, long logId, Entry entry) {
+  private static boolean isInSharedSegment(NodeDisk disk, long logId, Entry entry) {
     ByteBuffer frame = entry.frame().nioBuffer(0, entry.getSize()).slice();
-    return disk.getFileSystem().listFiles().stream().filter(file -> file.toString().endsWith(".wal"))
+    return disk.getFileSystem().listFiles().stream().filter(file -> file.toString().endsWith(".shared"))
         .flatMap(file -> disk.getFileSystem().readDurable(file).stream())
         .anyMatch(bytes -> containsFrame(bytes, logId, frame));
   }
@@ -58,8 +58,8 @@ final class CommitIsDurable extends Invariant {
   /** Two logs can have equal frames, so the log's id must precede the match. Recent frames are near the end. */
   private static boolean containsFrame(ByteBuffer bytes, long logId, ByteBuffer frame) {
     long firstWord = frame.getLong(0);
-    for (int position = bytes.limit() - frame.limit(); position >= WAL_PREFIX_BYTES; position--) {
-      if (bytes.getLong(position) == firstWord && bytes.getLong(position - WAL_PREFIX_BYTES) == logId
+    for (int position = bytes.limit() - frame.limit(); position >= RECORD_PREFIX_BYTES; position--) {
+      if (bytes.getLong(position) == firstWord && bytes.getLong(position - RECORD_PREFIX_BYTES) == logId
           && bytes.slice(position, frame.limit()).equals(frame)) {
         return true;
       }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A replica whose files are undamaged restarts with every entry that it had reported as durable. Bytes that are on the
- * disk but that recovery does not find, such as records of the write-ahead log behind replaced ones, count as lost.
+ * disk but that recovery does not find, such as shared records behind replaced ones, count as lost.
  */
 final class RecoveryKeepsDurable extends Invariant {
   private record ReplicaId(long logId, int nodeId) {}

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 /** Damage excuses the loss of entries only for the logs that it can affect. */
 class DamageHistoryTest {
   @Test
-  void damagedWriteAheadLogExcusesOnlyLogsWithRecordsInIt() {
+  void damagedSharedSegmentExcusesOnlyLogsWithRecordsInIt() {
     SimulatedCluster cluster =
         SimulatedCluster.builder().nodeCount(3).seed(1).nodeSetting("shared-flush", "always").start();
     Response.LogLocation earlier = cluster.createLog("earlier", Map.of());
@@ -20,7 +20,7 @@ class DamageHistoryTest {
     cluster.awaitConvergence(earlier.logId());
     SimulatedNode node = cluster.getNode(1);
     Path file =
-        node.getFileSystem().listFiles().stream().filter(path -> path.endsWith("0.wal")).findAny().orElseThrow();
+        node.getFileSystem().listFiles().stream().filter(path -> path.endsWith("0.shared")).findAny().orElseThrow();
 
     node.damageFile(file, FileDamage.BLOCK_ZEROED);
     node.start();

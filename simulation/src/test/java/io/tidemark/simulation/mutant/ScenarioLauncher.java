@@ -15,7 +15,7 @@ final class ScenarioLauncher {
   private static final List<String> OTHER_SCENARIO_CLASSES =
       List.of("io.tidemark.simulation.cluster.RecreatedLogTest", "io.tidemark.simulation.cluster.PartitionedLogTest",
           "io.tidemark.simulation.cluster.DiscardedMembershipTest", "io.tidemark.simulation.cluster.RestoreTest",
-          "io.tidemark.simulation.disk.WriteAheadLogTest", "io.tidemark.simulation.cluster.LateCommandTest",
+          "io.tidemark.simulation.disk.SharedSegmentsTest", "io.tidemark.simulation.cluster.LateCommandTest",
           "io.tidemark.simulation.cluster.RestoredOffsetTest", "io.tidemark.simulation.cluster.RestoredConsumerTest",
           "io.tidemark.simulation.cluster.PartitionPolicyTest");
 

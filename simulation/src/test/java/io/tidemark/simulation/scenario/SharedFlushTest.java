@@ -12,17 +12,18 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Records that are acknowledged from the write-ahead log are as safe as those in a segment. */
+/** Records that are acknowledged from a shared segment are as safe as those in their log's own. */
 class SharedFlushTest extends Scenario {
   SharedFlushTest() {
-    super(SimulatedCluster.builder().nodeSetting("shared-flush", "always").nodeSetting("tail-cache-bytes", "64KiB"));
+    super(SimulatedCluster.builder().nodeSetting("shared-flush", "always").nodeSetting("tail-cache-bytes", "64KiB")
+        .nodeSetting("shared-segment-bytes", "0"));
   }
 
   @Test
   void keepsAcknowledgedRecordsWhenAllNodesLosePower() {
     producer.appendFor(ofMillis(300));
     producer.awaitAcknowledgements();
-    assertThat(nodeA.getFileSystem().listFiles()).anyMatch(file -> file.toString().endsWith(".wal"));
+    assertThat(nodeA.getFileSystem().listFiles()).anyMatch(file -> file.toString().endsWith(".shared"));
 
     losePowerAndRestartAll();
 
@@ -30,7 +31,7 @@ class SharedFlushTest extends Scenario {
   }
 
   @Test
-  void keepsRecordOfQuietLogWhileAnotherFillsTheRing() {
+  void keepsRecordOfQuietLogWhileAnotherFillsTheSharedSegments() {
     Producer busyProducer = new Producer(cluster, client,
         cluster.createLog("busy", Map.of("max-bytes", "64MiB", "segment-bytes", "1MiB")));
     producer.appendRecord();
@@ -45,7 +46,7 @@ class SharedFlushTest extends Scenario {
   }
 
   @Test
-  void restartedProcessIsActiveWithEntriesFromWriteAheadLog() {
+  void restartedProcessIsActiveWithEntriesFromSharedSegments() {
     producer.appendFor(ofMillis(100));
     producer.awaitAcknowledgements();
     List.of(nodeA, nodeB, nodeC).forEach(SimulatedNode::kill);

@@ -20,6 +20,8 @@ import io.tidemark.storage.segment.LogDirectory;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentScanner;
 import io.tidemark.storage.segment.SparseIndex;
+import io.tidemark.storage.shared.SharedEpochs;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -42,15 +44,18 @@ final class LogRecovery {
   private final StorageContext context;
   private final FileSystem fileSystem;
   private final LogDirectory directory;
+  private final SharedLogIndex sharedIndex;
   private final List<String> names;
   private final TreeSet<Long> checkpointIndexes;
   private final TreeMap<Long, Long> termStarts = new TreeMap<>();
   private final List<Membership> memberships = new ArrayList<>();
   private long committedTerm;
 
-  LogRecovery(StorageContext context, Path replicaPath, long generation, RaftSnapshot initialCheckpoint)
+  LogRecovery(StorageContext context, Path replicaPath, long generation, RaftSnapshot initialCheckpoint,
+      SharedLogIndex sharedIndex)
       throws IOException {
     this.context = context;
+    this.sharedIndex = sharedIndex;
     this.fileSystem = context.fileSystem();
     this.names = FileOperations.recoverDirectory(fileSystem, LogDirectory.getGenerationPath(replicaPath, generation));
     this.checkpointIndexes = LogDirectory.parseIndexes(names, LogDirectory.CHECKPOINT_SUFFIX);
@@ -63,9 +68,10 @@ final class LogRecovery {
 
   /**
    * Returns the log, or nothing if the generation has no usable checkpoint. The last segment keeps the space after the
-   * tail for {@code WalReplay}, which truncates it.
+   * tail for {@code WalReplay}; the caller truncates it.
    */
   Optional<RecoveredLog> recoverLog(HardState hardState) throws IOException {
+    sharedIndex.applyEpochs(SharedEpochs.recoverFile(fileSystem, directory.getPath()));
     loadSegments();
     Optional<RaftSnapshot> checkpoint = findCheckpoint();
     if (checkpoint.isEmpty()) {
@@ -194,12 +200,13 @@ final class LogRecovery {
       if (salt.isEmpty()) {
         return start;
       }
-      try (SegmentScanner scanner = new SegmentScanner(file, context.allocator(), segment, salt.get(), start,
-          Blocks.MAX_TRANSFER_BYTES)) {
-        long zeroBlockPosition = -1;
+      try (SegmentScanner scanner =
+          new SegmentScanner(file, sharedIndex, context.allocator(), segment, salt.get(), start,
+              Blocks.MAX_TRANSFER_BYTES)) {
+        long unverifiedBlockPosition = -1;
         for (Entry entry = scanner.readEntry(); entry != null; entry = scanner.readEntry()) {
           index.addEntry(entry.header());
-          zeroBlockPosition = findTrailingZeroBlock(segment, entry);
+          unverifiedBlockPosition = findUnverifiedBlock(segment, entry, scanner.isLastEntryShared());
           if (entry.header().type() == EntryType.MEMBERSHIP) {
             memberships.add(Membership.CODEC.decode(entry.slicePayload()));
           }
@@ -210,18 +217,24 @@ final class LogRecovery {
             termStarts.put(entry.getIndex(), entry.header().term());
           }
         }
-        if (zeroBlockPosition >= 0) {
-          replaceIfUnreadable(file, zeroBlockPosition);
+        if (unverifiedBlockPosition >= 0) {
+          replaceIfUnreadable(file, unverifiedBlockPosition);
         }
         return scanner.getTail();
       }
     }
   }
 
-  /** Returns the position of the block inside which the entry ends, if it has only zeros up to there; otherwise -1. */
-  private static long findTrailingZeroBlock(Segment segment, Entry entry) {
+  /**
+   * Returns the position of the block inside which the entry ends, if it has only zeros up to there or the entry was
+   * read from a shared segment; otherwise -1.
+   */
+  private static long findUnverifiedBlock(Segment segment, Entry entry, boolean isShared) {
     long endPosition = segment.getFilePosition(entry.header().getTailAfter());
     int length = (int) (endPosition % FileSystem.BLOCK_BYTES);
+    if (isShared) {
+      return length > 0 ? endPosition - length : -1;
+    }
     // The first four bytes of a frame are stored with the salt.
     return length > 0 && length <= entry.getSize() - Integer.BYTES
         && entry.frame().forEachByte(entry.getSize() - length, length, ByteProcessor.FIND_NON_NUL) < 0
@@ -233,11 +246,11 @@ final class LogRecovery {
    * An unreadable block reads as zeros, so no checksum reveals one that held zeros. Every append would then fail,
    * because {@link BlockWriter} continues no unreadable block.
    */
-  private void replaceIfUnreadable(FileHandle file, long zeroBlockPosition) throws IOException {
+  private void replaceIfUnreadable(FileHandle file, long unverifiedBlockPosition) throws IOException {
     try {
-      file.read(ByteBuffer.allocate(FileSystem.BLOCK_BYTES), zeroBlockPosition);
+      file.read(ByteBuffer.allocate(FileSystem.BLOCK_BYTES), unverifiedBlockPosition);
     } catch (UnreadableBlockException _) {
-      new BlockWriter(file, context.allocator(), zeroBlockPosition)
+      new BlockWriter(file, context.allocator(), unverifiedBlockPosition)
           .appendBytes(List.of(ByteBuffer.allocate(FileSystem.BLOCK_BYTES)));
       file.flush();
     }

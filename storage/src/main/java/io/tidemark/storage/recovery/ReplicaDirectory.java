@@ -9,6 +9,7 @@ import io.tidemark.storage.io.FileOperations;
 import io.tidemark.storage.io.MirroredFile;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.segment.LogDirectory;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -53,7 +54,8 @@ public record ReplicaDirectory(StorageContext context, Path path) {
     FileOperations.deleteAtomically(context.fileSystem(), path);
   }
 
-  public RecoveredReplica recoverFiles(LogDescriptor descriptor) throws IOException {
+  /** Also removes from {@code sharedIndex} the entries that are not part of the recovered generation. */
+  public RecoveredReplica recoverFiles(LogDescriptor descriptor, SharedLogIndex sharedIndex) throws IOException {
     FileSystem fileSystem = context.fileSystem();
     TreeSet<Long> generations = LogDirectory.parseIndexes(FileOperations.recoverDirectory(fileSystem, path),
         LogDirectory.GENERATION_SUFFIX);
@@ -68,13 +70,13 @@ public record ReplicaDirectory(StorageContext context, Path path) {
     long generation = generations.isEmpty() ? 0 : generations.last();
     Optional<RecoveredReplica> replica = generations.isEmpty()
         ? Optional.empty()
-        : recoverGeneration(generation, hardState, initial);
+        : recoverGeneration(generation, hardState, initial, sharedIndex);
     if (replica.isEmpty()) {
       // The flag is durable before the log is emptied, so a crash in between cannot hide the loss.
       hardState = markLost("it has no usable checkpoint");
       generation++;
       new LogDirectory(fileSystem, path, generation, 0, initial).createFiles(initial);
-      replica = recoverGeneration(generation, hardState, initial);
+      replica = recoverGeneration(generation, hardState, initial, sharedIndex);
     }
     for (long replaced : generations.headSet(generation)) {
       FileOperations.deleteRecursively(fileSystem, LogDirectory.getGenerationPath(path, replaced));
@@ -82,9 +84,10 @@ public record ReplicaDirectory(StorageContext context, Path path) {
     return replica.orElseThrow();
   }
 
-  private Optional<RecoveredReplica> recoverGeneration(long generation, HardState hardState, RaftSnapshot initial)
+  private Optional<RecoveredReplica> recoverGeneration(long generation, HardState hardState, RaftSnapshot initial,
+      SharedLogIndex sharedIndex)
       throws IOException {
-    LogRecovery recovery = new LogRecovery(context, path, generation, initial);
+    LogRecovery recovery = new LogRecovery(context, path, generation, initial, sharedIndex);
     return recovery.recoverLog(hardState)
         .map(log -> new RecoveredReplica(getHardStateFile(), recovery.getDirectory(), log));
   }

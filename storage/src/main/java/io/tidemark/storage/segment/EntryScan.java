@@ -6,6 +6,7 @@ import io.tidemark.core.log.ReadTarget;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
 import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -20,6 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class EntryScan {
   static final long NO_DAMAGE = Long.MAX_VALUE;
 
+  /** A scrub counts a shared entry as at least this size, so that its rate also bounds the number of reads. */
+  private static final int MIN_SCRUBBED_ENTRY_BYTES = 32 << 10;
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryScan.class);
 
   /** What to read. With {@code verifyMetadata}, a read from a segment's start uses no cached header or index. */
@@ -27,6 +30,7 @@ public final class EntryScan {
 
   private final StorageContext context;
   private final IndexCache indexCache;
+  private final SharedLogIndex sharedIndex;
   private final LogMaintenance maintenance;
   private final LogDirectory directory;
   private final Request request;
@@ -36,10 +40,12 @@ public final class EntryScan {
   private long nextIndex;
   private long damagedIndex = NO_DAMAGE;
 
-  public EntryScan(StorageContext context, IndexCache indexCache, LogMaintenance maintenance, LogDirectory directory,
+  public EntryScan(StorageContext context, IndexCache indexCache, SharedLogIndex sharedIndex,
+      LogMaintenance maintenance, LogDirectory directory,
       Request request) {
     this.context = context;
     this.indexCache = indexCache;
+    this.sharedIndex = sharedIndex;
     this.maintenance = maintenance;
     this.directory = directory;
     this.request = request;
@@ -98,7 +104,7 @@ public final class EntryScan {
       }
       SparseIndex unsealedIndex = segment.getUnsealedIndex();
       SparseIndex index = unsealedIndex != null ? unsealedIndex : loadIndex(segment, reload);
-      try (SegmentScanner scanner = new SegmentScanner(file, context.allocator(), segment, salt.get(),
+      try (SegmentScanner scanner = new SegmentScanner(file, sharedIndex, context.allocator(), segment, salt.get(),
           index.findScanStart(request.target()), (long) request.maxBytes() + SparseIndex.INTERVAL_BYTES)) {
         // Only the writer extends an unsealed index, because the entries of its segment may be truncated.
         collectEntries(scanner, endIndex, unsealedIndex != null ? _ -> {} : index::addEntry);
@@ -128,7 +134,9 @@ public final class EntryScan {
       }
       if (!entries.isEmpty() || request.target().selects(entry.header())) {
         entries.add(entry.retain());
-        entryBytes += entry.getSize();
+        entryBytes += request.verifyMetadata() && scanner.isLastEntryShared()
+            ? Math.max(entry.getSize(), MIN_SCRUBBED_ENTRY_BYTES)
+            : entry.getSize();
       }
     }
   }

@@ -9,12 +9,15 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.io.Blocks;
+import io.tidemark.storage.shared.SharedEntryCursor;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the consecutive, verified frames of one segment file. */
+/** Reads the consecutive, verified frames of one segment, from its file or from the shared segments. */
 public final class SegmentScanner implements AutoCloseable {
   private final FileHandle file;
+  private final SharedEntryCursor sharedEntries;
   private final ByteBufAllocator allocator;
   private final Segment segment;
   private final int salt;
@@ -23,9 +26,11 @@ public final class SegmentScanner implements AutoCloseable {
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private long bufferPosition;
   private LogTail tail;
+  private boolean lastEntryShared;
 
   /** Starts at the frame that follows {@code tail}. The caller closes {@code file}. */
-  public SegmentScanner(FileHandle file, ByteBufAllocator allocator, Segment segment, int salt, LogTail tail,
+  public SegmentScanner(FileHandle file, SharedLogIndex sharedIndex, ByteBufAllocator allocator, Segment segment,
+      int salt, LogTail tail,
       long readAheadBytes) throws IOException {
     this.file = file;
     this.allocator = allocator;
@@ -34,6 +39,12 @@ public final class SegmentScanner implements AutoCloseable {
     this.tail = tail;
     this.fileBytes = file.getSize();
     this.readAheadBytes = Math.min(readAheadBytes, Blocks.MAX_TRANSFER_BYTES);
+    sharedEntries = sharedIndex.openCursor();
+  }
+
+  /** Returns whether the last entry came from a shared segment, so that its bytes in the file were not verified. */
+  public boolean isLastEntryShared() {
+    return lastEntryShared;
   }
 
   /** Returns the end of the log after the last entry read. */
@@ -52,6 +63,16 @@ public final class SegmentScanner implements AutoCloseable {
 
   /** Returns the next entry, valid until the next call unless retained; null if no valid frame follows the tail. */
   public @Nullable Entry readEntry() throws IOException {
+    if (sharedEntries.seekEntry(tail.bytePosition())) {
+      Entry entry = sharedEntries.readEntry();
+      if (entry != null && entry.header().follows(tail)) {
+        tail = entry.header().getTailAfter();
+        lastEntryShared = true;
+        return entry;
+      }
+      // A write-back or a repair may have written the frame after the buffer was read.
+      releaseBuffer();
+    }
     EntryHeader header = fillBuffer(EntryHeader.BYTES) ? decodeHeader() : null;
     if (header == null || !header.follows(tail) || !fillBuffer(header.getFrameBytes())) {
       return null;
@@ -60,6 +81,7 @@ public final class SegmentScanner implements AutoCloseable {
       toggleSalt();
       Entry entry = Entry.read(buffer, getBufferIndex());
       tail = header.getTailAfter();
+      lastEntryShared = false;
       return entry;
     } catch (MalformedDataException e) {
       return null;
@@ -67,7 +89,12 @@ public final class SegmentScanner implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public void close() throws IOException {
+    releaseBuffer();
+    sharedEntries.close();
+  }
+
+  private void releaseBuffer() {
     buffer.release();
     buffer = Unpooled.EMPTY_BUFFER;
   }
@@ -100,7 +127,7 @@ public final class SegmentScanner implements AutoCloseable {
     long position = segment.getFilePosition(tail);
     if (!isBuffered(byteCount) && position + byteCount <= fileBytes) {
       // Earlier entries may still be retained, so the buffer is replaced and not reused.
-      close();
+      releaseBuffer();
       bufferPosition = Blocks.alignDown(position);
       long endPosition = Math.clamp(bufferPosition + readAheadBytes, position + byteCount, fileBytes);
       buffer = Blocks.allocateAligned(allocator, (int) (Blocks.alignUp(endPosition) - bufferPosition));

@@ -16,6 +16,8 @@ import java.util.function.Function;
 public final class SparseIndex {
   /** The least distance between two points. */
   static final int INTERVAL_BYTES = 128 << 10;
+  /** The same between shared entries, each of which costs a scan one read. */
+  public static final int SHARED_INTERVAL_BYTES = 32 << 10;
   static final FileFormat<Stored> FORMAT = new FileFormat<>("TMIX", Stored.class);
 
   /** The content of an index file. */
@@ -54,9 +56,18 @@ public final class SparseIndex {
   }
 
   /** Adds a point before the entry if it is far enough beyond the last point. */
-  public synchronized void addEntry(EntryHeader header) {
+  public void addEntry(EntryHeader header) {
+    addEntry(header, INTERVAL_BYTES);
+  }
+
+  /** Like {@link #addEntry(EntryHeader)}, for an entry of a shared segment. */
+  public void addSharedEntry(EntryHeader header) {
+    addEntry(header, SHARED_INTERVAL_BYTES);
+  }
+
+  private synchronized void addEntry(EntryHeader header, int intervalBytes) {
     LogTail last = points.isEmpty() ? start : points.getLast();
-    if (header.bytePosition() - last.bytePosition() >= INTERVAL_BYTES) {
+    if (header.bytePosition() - last.bytePosition() >= intervalBytes) {
       points.add(header.getTailBefore());
       modified = true;
     }

@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+
 /**
  * Makes the terms and votes of many replicas durable with one write, so that the elections after a node's failure share
  * their flushes. A replica's term and vote are the newer of its row here and its own hard state file. See
@@ -49,7 +50,7 @@ public final class VoteTable {
   private volatile boolean enabled;
 
   /** Recovers or creates the file, and keeps the rows of the logs that {@code isStored} accepts. */
-  VoteTable(StorageContext context, Path path, boolean isEnabled, Predicate<Long> isStored) throws IOException {
+  public VoteTable(StorageContext context, Path path, boolean isEnabled, Predicate<Long> isStored) throws IOException {
     FileSystem fileSystem = context.fileSystem();
     file = new MirroredFile<>(fileSystem, path, FORMAT, COPY_BYTES);
     executor = new SerialExecutor(context.writeExecutor(), () -> true);
@@ -99,7 +100,7 @@ public final class VoteTable {
    * Moves the log's row into the replica's own file, and returns the replica with that state. Blocks. A row of an
    * earlier replica is deleted instead: its term may belong to a discarded history.
    */
-  RecoveredReplica recoverVote(long logId, RecoveredReplica replica) throws IOException {
+  public RecoveredReplica recoverVote(long logId, RecoveredReplica replica) throws IOException {
     Row row = durableRows.get(logId);
     HardState state = replica.log().hardState();
     RecoveredReplica recovered = replica;

@@ -3,44 +3,110 @@ package io.tidemark.storage.wal;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
+import io.tidemark.storage.io.FileOperations;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.recovery.RecoveredReplica;
 import io.tidemark.storage.recovery.ReplicaDirectory;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentAppender;
+import io.tidemark.storage.shared.SharedIndexFiles;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
-/** Restores the entries that a replica had reported as durable but had not written back to its segment. */
+/**
+ * Moves the entries of the write-ahead log of formats 1 and 2 to their segments as each replica opens, and then deletes
+ * its files. It needs no free space for entries of format 2. Thread-safe.
+ */
 public final class WalReplay {
-  private WalReplay() {}
+  /** An empty file in a replica's directory. It keeps later starts from replaying entries that were truncated since. */
+  private static final String REPLAYED_NAME = "wal-replayed";
 
-  /** Recovers the replica's files, durably appends the logged entries that continue them, and releases all of those. */
-  public static RecoveredReplica recoverReplica(ReplicaDirectory directory, LogDescriptor descriptor, WriteAheadLog wal)
-      throws IOException {
-    RecoveredReplica replica = directory.recoverFiles(descriptor);
-    WalEpoch epoch = WalEpoch.readFile(directory);
+  private final StorageContext context;
+  private final Path walPath;
+  private final List<Path> files;
+  private final Map<Long, SharedLogIndex> unreplayedByLogId = new ConcurrentHashMap<>();
+  private volatile boolean filesDeleted;
+
+  /** Reads the files in {@code walPath}, and keeps the entries of the logs that {@code isStored} accepts. */
+  public WalReplay(StorageContext context, Path walPath, Predicate<Long> isStored) throws IOException {
+    this.context = context;
+    this.walPath = walPath;
+    FileOperations.createDirectories(context.fileSystem(), walPath);
+    // A killed process may have left a change that is visible but not durable.
+    context.fileSystem().flushDirectory(walPath);
+    files = context.fileSystem().listDirectory(walPath).stream().filter(name -> name.endsWith(".wal"))
+        .map(walPath::resolve).toList();
+    new SharedIndexFiles(context).scanFiles(files, logId -> isStored.test(logId)
+        ? unreplayedByLogId.computeIfAbsent(logId, _ -> new SharedLogIndex(context, logId))
+        : null);
+    filesDeleted = files.isEmpty();
+    deleteFilesIfReplayed();
+  }
+
+  /** Recovers the replica's files, and durably appends the logged entries that continue them. */
+  public RecoveredReplica recoverReplica(ReplicaDirectory directory, LogDescriptor descriptor,
+      SharedLogIndex sharedIndex) throws IOException {
+    RecoveredReplica replica = directory.recoverFiles(descriptor, sharedIndex);
+    Path marker = directory.path().resolve(REPLAYED_NAME);
+    if (!filesDeleted && !context.fileSystem().exists(marker)) {
+      SharedLogIndex logged = unreplayedByLogId.get(descriptor.logId());
+      if (logged != null && replayEntries(logged, WalEpoch.readFile(directory), replica)) {
+        replica = directory.recoverFiles(descriptor, sharedIndex);
+      }
+      context.fileSystem().openFile(marker, OpenOption.CREATE).close();
+      context.fileSystem().flushDirectory(directory.path());
+    }
+    removeLog(descriptor.logId());
+    return replica;
+  }
+
+  /** Forgets the entries of a replica that no longer needs them. */
+  public void removeLog(long logId) throws IOException {
+    if (unreplayedByLogId.remove(logId) != null) {
+      deleteFilesIfReplayed();
+    }
+  }
+
+  /** Returns whether an entry was appended. */
+  private boolean replayEntries(SharedLogIndex logged, WalEpoch epoch, RecoveredReplica replica) throws IOException {
     LogTail tail = replica.log().tail();
-    List<Entry> later = wal.listEntries(descriptor.logId(), epoch, tail.getIndex());
     Segment last = replica.directory().findSegment(tail.getIndex() + 1);
     // No logged entry starts a segment, so only damage leaves one without an unsealed segment.
-    if (last != null && last.getUnsealedIndex() != null) {
+    if (last == null || last.getUnsealedIndex() == null) {
+      return false;
+    }
+    List<Entry> later = new ArrayList<>();
+    try {
+      logged.readEntries(epoch.number(), entries -> entries.forEach(entry -> addEntry(later, entry, tail)));
       int count = countContinuation(tail, later);
       if (count > 0) {
-        appendEntries(directory.context(), replica.directory().getPath(last), last, later.subList(0, count));
-        replica = directory.recoverFiles(descriptor);
+        try (var appender =
+            new SegmentAppender(context, replica.directory().getPath(last), last, last.getFilePosition(tail))) {
+          later.subList(0, count).forEach(appender::addEntry);
+          appender.flush();
+        }
       }
+      return count > 0;
+    } finally {
+      later.forEach(Entry::release);
     }
-    replica.directory().truncateSuffix(replica.log().tail());
-    // The files may hold entries of an earlier replica of a lost log, entries after a write that did not finish, or
-    // released entries that recovery has cut. None may continue, or hide, the entries that replace them.
-    if (replica.log().hardState().lost()
-        || wal.getHighestIndex(descriptor.logId(), epoch) > replica.log().tail().getIndex()) {
-      wal.createUnusedEpoch(epoch).writeFile(directory);
+  }
+
+  /** An entry replaces the earlier ones from its index on: release 1 could log an index twice. */
+  private static void addEntry(List<Entry> later, Entry entry, LogTail tail) {
+    while (!later.isEmpty() && later.getLast().getIndex() >= entry.getIndex()) {
+      later.removeLast().release();
     }
-    wal.releaseChunks(descriptor.logId(), Integer.MAX_VALUE);
-    return wal.getVoteTable().recoverVote(descriptor.logId(), replica);
+    if (entry.getIndex() > tail.getIndex()) {
+      later.add(entry.retain());
+    }
   }
 
   private static int countContinuation(LogTail tail, List<Entry> entries) {
@@ -51,12 +117,13 @@ public final class WalReplay {
     return count;
   }
 
-  private static void appendEntries(StorageContext context, Path path, Segment segment, List<Entry> entries)
-      throws IOException {
-    long position = segment.getFilePosition(entries.getFirst().header().getTailBefore());
-    try (SegmentAppender appender = new SegmentAppender(context, path, segment, position)) {
-      entries.forEach(appender::addEntry);
-      appender.flush();
+  private synchronized void deleteFilesIfReplayed() throws IOException {
+    if (!filesDeleted && unreplayedByLogId.isEmpty()) {
+      for (Path file : files) {
+        context.fileSystem().delete(file);
+      }
+      context.fileSystem().flushDirectory(walPath);
+      filesDeleted = true;
     }
   }
 }

@@ -1,4 +1,4 @@
-/** The write-ahead log through which quiet logs share flushes. */
+/** The directory {@code wal}: the table of votes, and the write-ahead log of formats 1 and 2. */
 @NullMarked
 package io.tidemark.storage.wal;
 

@@ -1,28 +1,35 @@
 package io.tidemark.storage.write;
 
-import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.io.TaskScope;
-import io.tidemark.storage.recovery.ReplicaDirectory;
-import io.tidemark.storage.wal.SharedFlushPolicy;
-import io.tidemark.storage.wal.WalEpoch;
-import io.tidemark.storage.wal.WriteAheadLog;
-import io.tidemark.storage.wal.WriteBackScheduler;
+import io.tidemark.storage.segment.SparseIndex;
+import io.tidemark.storage.shared.SharedEpochs;
+import io.tidemark.storage.shared.SharedFlushPolicy;
+import io.tidemark.storage.shared.SharedLogIndex;
+import io.tidemark.storage.shared.SharedSegments;
+import io.tidemark.storage.wal.VoteTable;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a replica's operations durable by one of two paths: its own {@link WriteQueue}, or the node's
- * {@link WriteAheadLog}. Flushes are reported in order, whichever path finishes first. Used on the event loop.
+ * {@link SharedSegments}. Flushes are reported in order, whichever path finishes first. Used on the event loop.
  */
 public final class FlushRouter implements Closeable {
+  /** What the router shares with other replicas, and its part of that. */
+  public record SharedStorage(SharedSegments segments, VoteTable voteTable, SharedLogIndex index,
+      EpochPlanner epochs) {}
+
   private static final class PendingFlush {
     private final Runnable onDurable;
     private boolean durable;
@@ -33,42 +40,51 @@ public final class FlushRouter implements Closeable {
   }
 
   private final long logId;
-  private final ReplicaDirectory directory;
   private final TaskScope scope;
   private final WriteQueue writeQueue;
-  private final WriteAheadLog wal;
-  private final WriteBackScheduler writeBackScheduler;
+  private final SharedSegments sharedSegments;
+  private final VoteTable voteTable;
+  private final SharedLogIndex sharedIndex;
+  private final EpochPlanner epochs;
   private final SharedFlushPolicy policy;
+  private final SpaceReservation reservation;
+  private final Consumer<EntryHeader> addScanPoint;
   private final List<WriteOperation> unflushed = new ArrayList<>();
-  private final DeferredEntries deferred;
-  private final ReplayReservation reservation;
-  /** The first index of each unfinished write-back, oldest first. */
-  private final Deque<Long> writeBackIndexes = new ArrayDeque<>();
   private final Deque<PendingFlush> pendingFlushes = new ArrayDeque<>();
-  private WalEpoch epoch;
   /** The hard state once the started flushes have finished. */
   private HardState hardState;
-  /** Whether the queued operations end in a segment that recovery can continue from the write-ahead log. */
+  /** Whether the queued operations end in a segment that shared entries can continue. */
   private boolean segmentOpen;
   /** Unfinished flushes that do more than extend that segment. No later entry may be durable before them. */
   private int barrierCount;
+  /** Those of them that truncate or replace entries. A write-back waits for them, since it may hold such entries. */
+  private int discardCount;
+  /** Unfinished flushes of the shared segments. A barrier waits for them, since it must not be durable first. */
+  private int sharedFlushCount;
+  private boolean barrierWaiting;
+  private boolean writeBackWaiting;
+  /** The last shared entry, until the write queue is told to skip it. */
+  private @Nullable EntryHeader skippedEntry;
+  private long nextScanPointPosition;
   /** Whether the policy chose to share the latest flush of entries. */
   private boolean prefersSharing;
+  private boolean preparingSpace;
 
-  public FlushRouter(long logId, ReplicaDirectory directory, TaskScope scope, WriteQueue writeQueue, WriteAheadLog wal,
-      ReplayReservation reservation, HardState hardState) throws IOException {
-    this.hardState = hardState;
-    this.reservation = reservation;
-    this.directory = directory;
-    epoch = WalEpoch.readFile(directory);
+  /** @param addScanPoint offers a shared entry to the sparse index of its segment */
+  public FlushRouter(long logId, TaskScope scope, WriteQueue writeQueue, SharedStorage shared,
+      SpaceReservation reservation, Consumer<EntryHeader> addScanPoint, HardState hardState) {
     this.logId = logId;
     this.scope = scope;
     this.writeQueue = writeQueue;
-    this.wal = wal;
-    deferred = new DeferredEntries(directory.context().allocator());
-    policy = new SharedFlushPolicy(wal, logId);
-    writeBackScheduler = wal.getWriteBackScheduler();
-    writeBackScheduler.addReplica(logId, () -> scope.postCallback(this::startScheduledWriteBack));
+    this.reservation = reservation;
+    this.addScanPoint = addScanPoint;
+    this.hardState = hardState;
+    sharedSegments = shared.segments();
+    voteTable = shared.voteTable();
+    sharedIndex = shared.index();
+    epochs = shared.epochs();
+    policy = new SharedFlushPolicy(sharedSegments);
+    sharedSegments.attachReplica(sharedIndex, () -> scope.postCallback(this::startWriteBack));
   }
 
   public void addOperation(WriteOperation operation) {
@@ -76,11 +92,10 @@ public final class FlushRouter implements Closeable {
       operation.releaseEntries();
       return;
     }
-    boolean discardsEntries =
-        operation instanceof WriteOperation.Truncate || operation instanceof WriteOperation.Install;
-    if (discardsEntries && wal.hasLogged(logId)) {
-      epoch = wal.createUnusedEpoch(epoch);
-      unflushed.add(new WriteOperation.SaveWalEpoch(directory, epoch));
+    if (operation instanceof WriteOperation.Truncate(LogTail tail)) {
+      epochs.planTruncation(tail.bytePosition()).ifPresent(unflushed::add);
+    } else if (operation instanceof WriteOperation.Install) {
+      epochs.recordInstallation();
     }
     unflushed.add(operation);
   }
@@ -96,15 +111,20 @@ public final class FlushRouter implements Closeable {
       return;
     }
     boolean isBarrier = !segmentOpen;
+    boolean discardsEntries = false;
     long sizeBytes = 0;
     for (WriteOperation operation : unflushed) {
       if (operation instanceof WriteOperation.Append(Entry entry)) {
         sizeBytes += entry.getSize();
         reservation.recordAppend(entry.header());
-        isBarrier |= entry.header().startsSegment();
+        if (entry.header().startsSegment()) {
+          isBarrier = true;
+          sharedIndex.setUnsealedPosition(entry.header().bytePosition());
+        }
         segmentOpen = true;
       } else {
         isBarrier = true;
+        discardsEntries |= operation instanceof WriteOperation.Truncate || operation instanceof WriteOperation.Install;
         segmentOpen = false;
       }
     }
@@ -113,45 +133,27 @@ public final class FlushRouter implements Closeable {
     }
     boolean isChosen = policy.recordFlush(sizeBytes);
     prefersSharing = sizeBytes > 0 ? isChosen : prefersSharing;
-    boolean mayShare = isChosen && sizeBytes > 0 && !isBarrier && barrierCount == 0 && reservation.coversEntries();
-    if (!mayShare || !tryShareFlush(flush, sizeBytes)) {
-      flushSegment(flush, isBarrier);
+    if (isChosen && sizeBytes > 0 && !isBarrier && barrierCount == 0 && reservation.coversEntries()
+        && epochs.getUsableEpoch().isPresent() && sharedSegments.hasRoom(unflushed.size(), sizeBytes)) {
+      shareFlush(flush);
+    } else {
+      flushSegment(flush, isBarrier, discardsEntries);
     }
     unflushed.clear();
   }
 
-  /** Runs {@code task} once the segment files hold the durable entries up to {@code index}; at once if they do. */
-  public void runWhenWritten(long index, Runnable task) {
-    boolean isDeferred = !deferred.isEmpty() && deferred.getFirstIndex() <= index;
-    if (isDeferred || writeBackIndexes.stream().anyMatch(firstIndex -> firstIndex <= index)) {
-      startSegmentWrite(List.of(), task);
-    } else {
-      task.run();
-    }
+  /** Reports that the log has had no entry for a while, so that its shared entries may be written back. */
+  public void markIdle() {
+    policy.setSharing(false);
+    sharedSegments.markIdle(sharedIndex);
   }
 
-  /** Writes the entries that only the write-ahead log holds to the segment, which frees their memory. */
-  public void startWriteBack() {
-    if (!deferred.isEmpty()) {
-      startSegmentWrite(List.of(), () -> {});
-    }
-  }
-
-  /** Runs after the scope has stopped and its tasks have ended. The write-ahead log keeps its entries for recovery. */
+  /** Runs after the scope has stopped and its tasks have ended. */
   @Override
   public void close() throws IOException {
-    writeBackScheduler.removeReplica(logId);
+    sharedIndex.detachReplica();
     unflushed.forEach(WriteOperation::releaseEntries);
-    deferred.takeChunks().forEach(ByteBuf::release);
     writeQueue.close();
-  }
-
-  private void startScheduledWriteBack() {
-    if (deferred.isEmpty()) {
-      writeBackScheduler.finishWriteBack(logId);
-    } else {
-      startSegmentWrite(List.of(), () -> writeBackScheduler.finishWriteBack(logId));
-    }
   }
 
   /**
@@ -171,7 +173,7 @@ public final class FlushRouter implements Closeable {
       return false;
     }
     scope.acquireReference();
-    if (!wal.getVoteTable().trySave(logId, previous, hardState, failure -> handleSharedVote(flush, failure))) {
+    if (!voteTable.trySave(logId, previous, hardState, failure -> handleSharedVote(flush, failure))) {
       scope.releaseReference();
       return false;
     }
@@ -195,63 +197,108 @@ public final class FlushRouter implements Closeable {
     scope.releaseReference();
   }
 
-  private boolean tryShareFlush(PendingFlush flush, long sizeBytes) {
+  private void shareFlush(PendingFlush flush) {
     List<Entry> entries = new ArrayList<>(unflushed.size());
-    unflushed.forEach(operation -> entries.add(((WriteOperation.Append) operation).entry()));
-    ByteBuf chunk = deferred.retainChunk(Math.toIntExact(sizeBytes));
-    try {
-      scope.acquireReference();
-      if (!wal.tryAppend(logId, epoch, entries, chunk, failure -> handleSharedFlush(flush, failure))) {
-        scope.releaseReference();
-        return false;
-      }
-      deferred.addEntries(chunk, entries);
-    } finally {
-      chunk.release();
+    for (WriteOperation operation : unflushed) {
+      entries.add(((WriteOperation.Append) operation).entry());
     }
-    entries.forEach(Entry::release);
-    if (policy.recordSharedFlush(sizeBytes)) {
-      writeBackScheduler.requestWriteBack(logId);
+    EntryHeader last = entries.getLast().header();
+    skippedEntry = last;
+    epochs.recordSharedEntries(last.bytePosition() + last.getFrameBytes());
+    if (last.bytePosition() >= nextScanPointPosition) {
+      nextScanPointPosition = last.bytePosition() + SparseIndex.SHARED_INTERVAL_BYTES;
+      addScanPoint.accept(last);
     }
-    return true;
+    policy.setSharing(true);
+    sharedFlushCount++;
+    scope.acquireReference();
+    sharedSegments.appendEntries(sharedIndex, epochs.getUsableEpoch().orElseThrow(), entries,
+        failure -> handleSharedFlush(flush, entries, failure));
+    if (!preparingSpace && (reservation.isExtensionDue() || reservation.pollSpareRequest())) {
+      preparingSpace = true;
+      startSegmentWrite(List.of(), () -> preparingSpace = false);
+    }
   }
 
-  /** Runs on the thread of the write-ahead log. */
-  private void handleSharedFlush(PendingFlush flush, @Nullable IOException failure) {
-    switch (failure) {
-      case null -> scope.postCallback(() -> completeFlush(flush));
-      case DiskFullException _ -> scope.postCallback(() -> startSegmentWrite(List.of(), () -> completeFlush(flush)));
-      default -> scope.reportFailure(failure);
+  /** Runs on the thread of the shared segments. */
+  private void handleSharedFlush(PendingFlush flush, List<Entry> entries, @Nullable IOException failure) {
+    if (failure != null && !(failure instanceof DiskFullException)) {
+      scope.reportFailure(failure);
     }
+    scope.postCallback(() -> finishSharedFlush(flush, entries, failure == null), () -> entries.forEach(Entry::release));
     scope.releaseReference();
   }
 
-  private void flushSegment(PendingFlush flush, boolean isBarrier) {
+  private void finishSharedFlush(PendingFlush flush, List<Entry> entries, boolean isDurable) {
+    if (!isDurable) {
+      writeQueue.startWriteBack(new WriteOperation.WriteBack(Entry.retainFrames(entries), failure -> {
+        if (failure == null) {
+          finishSharedFlush(flush, List.of(), true);
+        } else {
+          scope.reportFailure(failure);
+        }
+      }));
+      return;
+    }
+    if (--sharedFlushCount == 0 && barrierWaiting) {
+      barrierWaiting = false;
+      writeQueue.resumeWrites();
+    }
+    completeFlush(flush);
+  }
+
+  private void flushSegment(PendingFlush flush, boolean isBarrier, boolean discardsEntries) {
+    if (isBarrier && sharedFlushCount > 0) {
+      barrierWaiting = true;
+      writeQueue.suspendWrites();
+    }
     barrierCount += isBarrier ? 1 : 0;
+    discardCount += discardsEntries ? 1 : 0;
+    SharedEpochs remainingEpochs = epochs.getEpochs();
     startSegmentWrite(unflushed, () -> {
       barrierCount -= isBarrier ? 1 : 0;
+      if (discardsEntries) {
+        finishDiscard(remainingEpochs);
+      }
       completeFlush(flush);
     });
   }
 
-  /** Passes the deferred appends and then {@code operations} to the write queue. */
+  private void finishDiscard(SharedEpochs remainingEpochs) {
+    sharedIndex.applyEpochs(remainingEpochs);
+    nextScanPointPosition = 0;
+    if (--discardCount == 0 && writeBackWaiting) {
+      startWriteBack();
+    }
+  }
+
+  /** Passes {@code operations} to the write queue, with those that let later flushes be shared. */
   private void startSegmentWrite(List<WriteOperation> operations, Runnable onDurable) {
-    if (!deferred.isEmpty()) {
-      writeBackIndexes.add(deferred.getFirstIndex());
-      policy.recordWriteBack();
+    if (skippedEntry != null) {
+      writeQueue.addOperation(new WriteOperation.Skip(skippedEntry.getTailAfter()));
+      skippedEntry = null;
     }
-    List<ByteBuf> chunks = deferred.takeChunks();
-    int chunkCount = chunks.size();
-    chunks.forEach(chunk -> writeQueue.addOperation(new WriteOperation.WriteBack(chunk)));
     operations.forEach(writeQueue::addOperation);
-    if (prefersSharing && segmentOpen) {
-      reservation.planExtension().ifPresent(writeQueue::addOperation);
+    boolean preparesSharing = prefersSharing && segmentOpen;
+    if (preparesSharing && reservation.isExtensionDue()) {
+      writeQueue.addOperation(reservation.planExtension());
     }
-    writeQueue.flush(chunkCount == 0 ? onDurable : () -> {
-      writeBackIndexes.removeFirst();
-      wal.releaseChunks(logId, chunkCount);
-      onDurable.run();
-    });
+    writeQueue.flush(onDurable);
+    if (preparesSharing) {
+      epochs.planOpening(sharedFlushCount == 0).ifPresent(opening -> {
+        writeQueue.addOperation(opening);
+        writeQueue.flush(() -> {});
+      });
+    }
+  }
+
+  private void startWriteBack() {
+    writeBackWaiting = discardCount > 0;
+    if (!writeBackWaiting) {
+      writeQueue.startWriteBack(
+          new WriteOperation.WriteBack(sharedIndex.findWriteBack().orElseThrow().retainCurrentFrames(),
+              failure -> sharedIndex.finishWriteBack(failure == null)));
+    }
   }
 
   private void completeFlush(PendingFlush flush) {

@@ -1,31 +1,32 @@
 package io.tidemark.storage.write;
 
-import io.netty.buffer.ByteBuf;
 import io.tidemark.core.Invariants;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.io.Blocks;
 import io.tidemark.storage.io.MirroredFile;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.io.TaskScope;
 import io.tidemark.storage.recovery.RecoveredReplica;
-import io.tidemark.storage.recovery.ReplicaDirectory;
 import io.tidemark.storage.segment.LogDirectory;
 import io.tidemark.storage.segment.LogMaintenance;
 import io.tidemark.storage.segment.Segment;
 import io.tidemark.storage.segment.SegmentAppender;
 import io.tidemark.storage.segment.SegmentRepair;
 import io.tidemark.storage.segment.SegmentSpace;
+import io.tidemark.storage.segment.SegmentWriteBack;
 import io.tidemark.storage.segment.SparePool;
-import io.tidemark.storage.wal.WalEpoch;
+import io.tidemark.storage.shared.SharedEpochs;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
@@ -72,20 +73,18 @@ public final class LogWriter implements Closeable {
     for (WriteOperation operation : batch) {
       switch (operation) {
         case WriteOperation.Append(Entry entry) -> appendEntry(entry);
-        case WriteOperation.WriteBack(ByteBuf frames) -> {
-          for (Entry entry : Entry.readAll(frames)) {
-            appendEntry(entry);
-          }
-        }
+        case WriteOperation.Skip(LogTail newTail) -> skipEntries(newTail);
+        case WriteOperation.WriteBack writeBack -> writeBackEntries(writeBack);
         case WriteOperation.Flush(Runnable onDurable) -> waitingCallbacks.add(onDurable);
         case WriteOperation.SaveHardState(HardState hardState) -> {
           flushGroup();
           hardStateFile.writeValue(hardState);
         }
-        case WriteOperation.SaveWalEpoch(ReplicaDirectory replicaDirectory, WalEpoch epoch) -> {
+        case WriteOperation.CloseEpochs(SharedEpochs epochs) -> {
           flushGroup();
-          epoch.writeFile(replicaDirectory);
+          epochs.updateFile(context.fileSystem(), directory.getPath());
         }
+        case WriteOperation.OpenEpoch opening -> openEpoch(opening);
         case WriteOperation.Truncate(LogTail newTail) -> {
           finishSegment();
           directory.truncateSuffix(newTail);
@@ -132,9 +131,41 @@ public final class LogWriter implements Closeable {
     appender.addEntry(entry);
     unflushedBytes += entry.getSize();
     tail = entry.header().getTailAfter();
-    if (!spareRequested && spares.isNearlyFull(appender.getSegment().getFilePosition(tail))) {
+    requestSpareIfDue(appender.getSegment());
+  }
+
+  private void requestSpareIfDue(Segment segment) {
+    if (!spareRequested && spares.isNearlyFull(segment.getFilePosition(tail))) {
       spareRequested = true;
       maintenance.prepareSpare(directory);
+    }
+  }
+
+  private void skipEntries(LogTail newTail) throws IOException {
+    finishSegment();
+    tail = newTail;
+    requestSpareIfDue(Objects.requireNonNull(directory.findSegment(tail.getIndex())));
+  }
+
+  private void writeBackEntries(WriteOperation.WriteBack writeBack) throws IOException {
+    // The appender's copy of its partial block may lack the entries.
+    finishSegment();
+    try {
+      new SegmentWriteBack(context, directory)
+          .writeEntries(writeBack.frames().stream().flatMap(frames -> Entry.readAll(frames).stream()).toList());
+      scope.postCallback(() -> writeBack.onDone().accept(null));
+    } catch (DiskFullException e) {
+      scope.postCallback(() -> writeBack.onDone().accept(e));
+    }
+  }
+
+  private void openEpoch(WriteOperation.OpenEpoch opening) throws IOException {
+    flushGroup();
+    try {
+      opening.epochs().writeFile(context.fileSystem(), directory.getPath());
+      scope.postCallback(() -> opening.onDone().accept(true));
+    } catch (DiskFullException _) {
+      scope.postCallback(() -> opening.onDone().accept(false));
     }
   }
 
@@ -158,7 +189,11 @@ public final class LogWriter implements Closeable {
   }
 
   private void reserveSpace(long endPosition, Runnable onReserved) throws IOException {
-    if (appender != null && appender
+    if (appender == null) {
+      Segment last = Objects.requireNonNull(directory.findSegment(tail.getIndex()));
+      appender = new SegmentAppender(context, directory.getPath(last), last, last.getFilePosition(tail));
+    }
+    if (appender
         .tryAllocate(Blocks.alignUp(appender.getSegment().getFilePosition(tail) + endPosition - tail.bytePosition()))) {
       space.setFileEndPosition(Math.max(endPosition, space.getFileEndPosition()));
       waitingCallbacks.add(onReserved);

@@ -5,24 +5,36 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
-import io.tidemark.storage.recovery.ReplicaDirectory;
+import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.segment.LogDirectory;
-import io.tidemark.storage.wal.WalEpoch;
+import io.tidemark.storage.shared.SharedEpochs;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** An element of a replica's write queue. It holds one reference to each of its entries. */
 public sealed interface WriteOperation {
   record Append(Entry entry) implements WriteOperation {}
 
-  /** The frames of consecutive entries that the write-ahead log has made durable. */
-  record WriteBack(ByteBuf frames) implements WriteOperation {}
+  /** Continues after {@code tail}, because the entries up to there are in shared segments. */
+  record Skip(LogTail tail) implements WriteOperation {}
+
+  /**
+   * Fills the space of skipped entries. It need not wait for earlier operations, except for truncations.
+   *
+   * @param onDone receives null once they are durable, or else the failure
+   */
+  record WriteBack(List<ByteBuf> frames, Consumer<@Nullable DiskFullException> onDone) implements WriteOperation {}
 
   record Truncate(LogTail tail) implements WriteOperation {}
 
   record SaveHardState(HardState hardState) implements WriteOperation {}
 
-  record SaveWalEpoch(ReplicaDirectory directory, WalEpoch epoch) implements WriteOperation {}
+  record CloseEpochs(SharedEpochs epochs) implements WriteOperation {}
+
+  /** Like {@link CloseEpochs}, but optional: {@code onDone} receives false if the disk is full. */
+  record OpenEpoch(SharedEpochs epochs, Consumer<Boolean> onDone) implements WriteOperation {}
 
   /** {@code onReplaced} runs once the files of the previous generation are deleted. */
   record Install(LogDirectory successor, RaftSnapshot checkpoint, Runnable onReplaced) implements WriteOperation {}
@@ -40,8 +52,8 @@ public sealed interface WriteOperation {
   default void releaseEntries() {
     if (this instanceof Append(Entry entry)) {
       entry.release();
-    } else if (this instanceof WriteBack(ByteBuf frames)) {
-      frames.release();
+    } else if (this instanceof WriteBack writeBack) {
+      writeBack.frames().forEach(ByteBuf::release);
     } else if (this instanceof Repair(List<Entry> entries, LongConsumer _)) {
       entries.forEach(Entry::release);
     }

@@ -2,7 +2,7 @@ package io.tidemark.storage.write;
 
 import io.tidemark.storage.io.SerialExecutor;
 import io.tidemark.storage.io.TaskScope;
-import io.tidemark.storage.wal.WriteAheadLog;
+import io.tidemark.storage.shared.SharedSegments;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,18 +14,18 @@ public final class WriteQueue implements Closeable {
   private final TaskScope scope;
   private final Executor executor;
   private final LogWriter writer;
-  private final WriteAheadLog wal;
+  private final SharedSegments sharedSegments;
   /** Operations that no flush has started yet; used only on the event loop. */
   private final List<WriteOperation> unstarted = new ArrayList<>();
   private List<WriteOperation> started = new ArrayList<>();
   private boolean suspended;
 
-  public WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer, WriteAheadLog wal) {
-    this.wal = wal;
+  public WriteQueue(TaskScope scope, Executor writeExecutor, LogWriter writer, SharedSegments sharedSegments) {
+    this.sharedSegments = sharedSegments;
     this.scope = scope;
     // On a busy disk other logs may be waiting for the thread, and a later batch is a larger one; see
     // journal/measurements/61-many-logs-under-overload.md.
-    executor = new SerialExecutor(writeExecutor, () -> !wal.isDiskBusy());
+    executor = new SerialExecutor(writeExecutor, () -> !sharedSegments.isDiskBusy());
     this.writer = writer;
   }
 
@@ -44,6 +44,13 @@ public final class WriteQueue implements Closeable {
     }
     unstarted.add(new WriteOperation.Flush(onDurable));
     startOperations();
+  }
+
+  /** Starts a write-back after the started operations, even while later ones are suspended. */
+  void startWriteBack(WriteOperation.WriteBack writeBack) {
+    if (addStarted(List.of(writeBack))) {
+      scope.submitTask(executor, this::writeBatch);
+    }
   }
 
   /** Keeps the operations of later flushes from starting until {@link #resumeWrites}. */
@@ -78,7 +85,7 @@ public final class WriteQueue implements Closeable {
   private void writeBatch() throws IOException {
     List<WriteOperation> batch = takeStarted();
     try {
-      wal.runSegmentFlush(() -> writer.writeBatch(batch));
+      sharedSegments.runPrivateFlush(() -> writer.writeBatch(batch));
     } finally {
       batch.forEach(WriteOperation::releaseEntries);
     }

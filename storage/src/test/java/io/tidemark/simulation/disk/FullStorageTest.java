@@ -24,7 +24,7 @@ class FullStorageTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void replaysWriteAheadLog(boolean losesPower) throws IOException {
+  void recoversSharedEntries(boolean losesPower) throws IOException {
     StorageFixture fixture = StorageFixture.createWithSharedFlush(1);
     List<Entry> entries = fixture.appendSegments(LogTail.START, 1, 100, PAYLOAD_BYTES);
     if (losesPower) {

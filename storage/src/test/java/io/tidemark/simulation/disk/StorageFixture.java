@@ -21,7 +21,7 @@ import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.io.StorageListener;
-import io.tidemark.storage.wal.WalOptions;
+import io.tidemark.storage.shared.SharedFlushOptions;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
@@ -47,7 +47,7 @@ final class StorageFixture implements StorageListener {
   ReplicaStore store;
   boolean maintenancePaused;
 
-  private final WalOptions walOptions;
+  private final SharedFlushOptions sharedFlushOptions;
   private final RandomGenerator random;
   private final Deque<Runnable> loopTasks = new ArrayDeque<>();
   private final List<Runnable> poolTasks = new ArrayList<>();
@@ -56,20 +56,21 @@ final class StorageFixture implements StorageListener {
   private DataDirectory directory;
 
   StorageFixture(long seed) throws IOException {
-    this(seed, WalOptions.DISABLED);
+    this(seed, SharedFlushOptions.DISABLED);
   }
 
-  StorageFixture(long seed, WalOptions walOptions) throws IOException {
-    this.walOptions = walOptions;
+  StorageFixture(long seed, SharedFlushOptions sharedFlushOptions) throws IOException {
+    this.sharedFlushOptions = sharedFlushOptions;
     disk = new SimulatedFileSystem(seed);
     random = new SplittableRandom(seed + 1);
     openDirectory().createReplica(DESCRIPTOR, HardState.FOUNDING);
     restartProcess();
   }
 
-  /** Sends every flush that permits it through a write-ahead log, whose ring is small for half of the seeds. */
+  /** Sends every flush that permits it to the shared segments, which are small for half of the seeds. */
   static StorageFixture createWithSharedFlush(long seed) throws IOException {
-    return new StorageFixture(seed, new WalOptions(WalOptions.Mode.ALWAYS, seed % 2 == 0 ? 64 << 10 : 4 << 20));
+    return new StorageFixture(seed,
+        new SharedFlushOptions(SharedFlushOptions.Mode.ALWAYS, seed % 2 == 0 ? 64 << 10 : 4 << 20, 1 << 30));
   }
 
   /** Returns the entry after {@code tail}. It has two records, and its content depends on its index and term. */
@@ -112,8 +113,21 @@ final class StorageFixture implements StorageListener {
     allocator = new UnpooledByteBufAllocator(false);
     directory = DataDirectory.open(
         new StorageContext(disk, poolTasks::add, maintenanceTasks::add, poolTasks::add, allocator, random),
-        Path.of("/data"), "cluster", 1, true, walOptions);
+        Path.of("/data"), "cluster", 1, true, sharedFlushOptions);
     return directory;
+  }
+
+  boolean sharesFlushes() {
+    return sharedFlushOptions.mode() != SharedFlushOptions.Mode.OFF;
+  }
+
+  DataDirectory getDirectory() {
+    return directory;
+  }
+
+  /** Opens a further replica in the current process. */
+  ReplicaStore openOtherReplica(LogDescriptor descriptor) throws IOException {
+    return directory.openReplica(descriptor, loopTasks::add, this);
   }
 
   RecoveredLog openReplica() throws IOException {
@@ -224,7 +238,7 @@ final class StorageFixture implements StorageListener {
   void closeReplica() {
     failures.clear();
     awaitCompletion(store::close);
-    if (walOptions.mode() != WalOptions.Mode.OFF) {
+    if (sharesFlushes()) {
       assertThatNoException().isThrownBy(directory::close);
     }
     assertThat(disk.getOpenHandleCount()).as("open handles").isZero();

@@ -50,10 +50,10 @@ final class StorageWorkload {
 
   /** Runs random operations and tasks, and leaves some tasks unfinished. Stops early after a failure. */
   void runSteps(int stepCount) {
-    fixture.store.setSegmentBytes(2L * maxPayloadBytes);
+    fixture.store.setSegmentBytes((fixture.sharesFlushes() ? 8L : 2L) * maxPayloadBytes);
     for (int step = 0; step < stepCount && fixture.failures.isEmpty(); step++) {
       switch (random.nextInt(24)) {
-        case 0, 1, 2, 3, 4, 5 -> appendEntry();
+        case 0, 1, 2, 3, 4, 5 -> appendEntry(true);
         case 6, 7, 8, 9 -> flush();
         case 10 -> truncateLog();
         case 11 -> addState(new HardState(++term, random.nextBoolean(), false));
@@ -61,7 +61,8 @@ final class StorageWorkload {
         case 14 -> deleteSegments();
         case 15, 16 -> readEntries();
         case 17 -> installCheckpoint();
-        default -> IntStream.range(0, random.nextInt(8)).forEach(_ -> fixture.runTask());
+        case 18 -> continueSegmentOrRunTasks();
+        default -> runSomeTasks();
       }
     }
   }
@@ -98,9 +99,34 @@ final class StorageWorkload {
     term++;
   }
 
-  private void appendEntry() {
+  private void runSomeTasks() {
+    IntStream.range(0, random.nextInt(8)).forEach(_ -> fixture.runTask());
+  }
+
+  /** Only flushes that follow no other unfinished kind of write are shared, which the other steps rarely cause. */
+  private void continueSegmentOrRunTasks() {
+    if (!fixture.sharesFlushes()) {
+      runSomeTasks();
+      return;
+    }
+    for (int count = 0; count < 12 && fixture.failures.isEmpty(); count++) {
+      appendEntry(false);
+      flush();
+      if (count == 0) {
+        fixture.runAllTasks();
+      } else {
+        runSomeTasks();
+      }
+    }
+    if (random.nextBoolean()) {
+      fixture.store.markIdle();
+    }
+  }
+
+  private void appendEntry(boolean mayStartSegment) {
     State state = states.getLast();
-    boolean startsSegment = state.getTail().getIndex() == savedStarts.getLast().getIndex() || random.nextInt(4) == 0;
+    boolean startsSegment =
+        state.getTail().getIndex() == savedStarts.getLast().getIndex() || (mayStartSegment && random.nextInt(4) == 0);
     Entry entry = StorageFixture.createEntry(state.getTail(), term, startsSegment, random.nextInt(maxPayloadBytes));
     states
         .add(new State(state.hardState, state.base, Stream.concat(state.entries.stream(), Stream.of(entry)).toList()));
@@ -127,7 +153,10 @@ final class StorageWorkload {
     // Until its flush, a truncation may leave some entries of the segment that it shortens, but none of a later one.
     long sameSegmentCount = state.getEntries(lastIndex, state.getTail().getIndex()).stream()
         .takeWhile(entry -> !entry.header().startsSegment()).count();
-    for (long index = lastIndex + Math.max(0, sameSegmentCount - 1); index >= lastIndex; index--) {
+    // Shared entries are removed first, so any of them can end the log.
+    long maxIndex =
+        fixture.sharesFlushes() ? state.getTail().getIndex() : lastIndex + Math.max(0, sameSegmentCount - 1);
+    for (long index = maxIndex; index >= lastIndex; index--) {
       states.add(new State(state.hardState, state.base, state.getEntries(state.base.getIndex(), index)));
     }
     fixture.store.truncateAfter(states.getLast().getTail());

@@ -13,6 +13,7 @@ import io.tidemark.storage.io.MirroredFile;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.recovery.RecoveredReplica;
 import io.tidemark.storage.recovery.ReplicaDirectory;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,7 +43,7 @@ class VoteRecoveryTest {
 
   @Test
   void keepsRowUntilTheHardStateFileHoldsTheVote() throws IOException {
-    RecoveredReplica replica = directory.recoverFiles(DESCRIPTOR);
+    RecoveredReplica replica = directory.recoverFiles(DESCRIPTOR, new SharedLogIndex(context, DESCRIPTOR.logId()));
     RecoveredReplica unwritable = new RecoveredReplica(
         new MirroredFile<>(disk, Path.of("/missing/hard-state"), replica.hardStateFile().format()),
         replica.directory(), replica.log());
@@ -90,6 +91,7 @@ class VoteRecoveryTest {
   private HardState recoverAfterPowerLoss() throws IOException {
     disk.losePower();
     table = openTable();
-    return table.recoverVote(DESCRIPTOR.logId(), directory.recoverFiles(DESCRIPTOR)).log().hardState();
+    return table.recoverVote(DESCRIPTOR.logId(),
+        directory.recoverFiles(DESCRIPTOR, new SharedLogIndex(context, DESCRIPTOR.logId()))).log().hardState();
   }
 }

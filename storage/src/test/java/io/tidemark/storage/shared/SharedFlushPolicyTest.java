@@ -1,4 +1,4 @@
-package io.tidemark.storage.wal;
+package io.tidemark.storage.shared;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,11 +19,12 @@ class SharedFlushPolicyTest {
   void sharesOnlySmallFlushesOfQuietLogs() throws IOException {
     var context = new StorageContext(new RealFileSystem(), _ -> {}, _ -> {}, _ -> {}, UnpooledByteBufAllocator.DEFAULT,
         new SplittableRandom(1));
-    try (var wal = new WriteAheadLog(context, directory, new WalOptions(WalOptions.Mode.AUTO, 64 << 20), _ -> true)) {
-      var quietLog = new SharedFlushPolicy(wal, 1);
-      var hotLog = new SharedFlushPolicy(wal, 2);
-      quietLog.recordSharedFlush(1000);
-      hotLog.recordSharedFlush(1000);
+    var options = new SharedFlushOptions(SharedFlushOptions.Mode.AUTO, 64 << 20, 0);
+    try (var segments = new SharedSegments(context, directory, options, _ -> true)) {
+      var quietLog = new SharedFlushPolicy(segments);
+      var hotLog = new SharedFlushPolicy(segments);
+      quietLog.setSharing(true);
+      hotLog.setSharing(true);
       hotLog.recordFlush(6 << 20);
 
       assertThat(hotLog.recordFlush(1000)).isFalse();

@@ -4,7 +4,9 @@ import static io.tidemark.simulation.disk.StorageFixture.describeEntries;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.FileHandle;
@@ -16,14 +18,14 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Entries that only the write-ahead log holds are as durable and as readable as those in a segment. */
-class WriteAheadLogTest {
+/** Entries in a shared segment are as durable and as readable as those in their log's own. */
+class SharedSegmentsTest {
   private static final int ENTRY_COUNT = 5;
   private static final int PAYLOAD_BYTES = 1000;
 
   private final StorageFixture fixture = StorageFixture.createWithSharedFlush(0);
 
-  WriteAheadLogTest() throws IOException {}
+  SharedSegmentsTest() throws IOException {}
 
   @Test
   void recoversEntriesThatWereNotWrittenBack() throws IOException {
@@ -91,7 +93,7 @@ class WriteAheadLogTest {
       fixture.awaitCompletion(fixture.store::flush);
     }
     fixture.disk.killProcess();
-    fixture.disk.delete(fixture.listFiles("wal-epoch").getFirst());
+    fixture.disk.delete(fixture.listFiles("shared-epochs").getFirst());
     fixture.restartProcess();
     fixture.store.truncateAfter(base);
     List<Entry> entries = appendEntries(base, 4, false);
@@ -108,7 +110,7 @@ class WriteAheadLogTest {
       other.restartHost();
 
       assertThat(other.readRange(1, entryCount)).isEqualTo(describeEntries(entries));
-      assertThat(other.listFiles(".wal").stream().mapToLong(other.disk::getFileSize).sum())
+      assertThat(other.listFiles(".shared").stream().mapToLong(other.disk::getFileSize).sum())
           .isLessThanOrEqualTo(64 << 10);
     }
   }
@@ -125,21 +127,107 @@ class WriteAheadLogTest {
     assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(2 * ENTRY_COUNT);
   }
 
+  /** The records that the damage has cut off stay in their file, at the positions of the new ones. */
   @Test
   void recoversEntriesThatWereLoggedAgainAfterReopeningCutDamage() throws IOException {
     List<Entry> entries = appendEntries(LogTail.START, 1, true);
-    fixture.store.startWriteBack();
-    fixture.runAllTasks();
-    fixture.disk.flipBit(fixture.listFiles(".segment").getFirst(), 2 * PAYLOAD_BYTES);
+    LogTail end = appendEntries(entries.getLast().header().getTailAfter(), 1, false).getLast().header().getTailAfter();
+    appendEntries(end, 1, false);
+    fixture.disk.flipBit(fixture.listFiles(".shared").getFirst(), PAYLOAD_BYTES / 2);
     LogTail cut = fixture.reopenReplica().tail();
     assertThat(cut).isEqualTo(entries.getFirst().header().getTailAfter());
 
-    entries = appendEntries(cut, 1, false);
+    entries = appendEntries(cut, 2, false);
 
     assertThat(fixture.restartHost().tail()).isEqualTo(entries.getLast().header().getTailAfter());
+    assertThat(fixture.readRange(2, 1 + ENTRY_COUNT)).isEqualTo(describeEntries(entries));
   }
 
-  /** Flushes each entry by itself, so that all but the first go to the write-ahead log. */
+  @Test
+  void keepsSharedEntriesBeforeATruncation() throws IOException {
+    List<Entry> entries = new ArrayList<>(appendEntries(LogTail.START, 1, true).subList(0, 3));
+    fixture.store.truncateAfter(entries.getLast().header().getTailAfter());
+    entries.addAll(appendEntries(entries.getLast().header().getTailAfter(), 2, false));
+
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
+    fixture.restartHost();
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void appliesBothOfTwoTruncationsToAnUnfinishedSharedFlush() throws IOException {
+    List<Entry> entries = new ArrayList<>(appendEntries(LogTail.START, 1, true).subList(0, ENTRY_COUNT));
+    for (int count = 0; count < 3; count++) {
+      entries.add(StorageFixture.createEntry(entries.getLast().header().getTailAfter(), 1, false, PAYLOAD_BYTES));
+      fixture.store.appendEntry(entries.getLast());
+    }
+    fixture.store.flush(() -> {});
+
+    fixture.store.truncateAfter(entries.get(ENTRY_COUNT + 1).header().getTailAfter());
+    fixture.store.truncateAfter(entries.get(ENTRY_COUNT).header().getTailAfter());
+    fixture.awaitCompletion(fixture.store::flush);
+
+    assertThat(fixture.restartHost().tail().getIndex()).isEqualTo(ENTRY_COUNT + 1);
+  }
+
+  @Test
+  void storesVoteOnlyAfterEarlierSharedEntries() throws IOException {
+    var voted = new HardState(2, true, false);
+    for (int run = 0; run < 200; run++) {
+      StorageFixture other = StorageFixture.createWithSharedFlush(run);
+      LogTail tail = other.appendSegments(LogTail.START, 1, 2, PAYLOAD_BYTES).getLast().header().getTailAfter();
+      other.disk.crashAfterOperations(run % 10);
+      other.store.appendEntry(StorageFixture.createEntry(tail, 1, false, PAYLOAD_BYTES));
+      other.store.flush(() -> {});
+      other.store.saveHardState(voted);
+      other.store.flush(() -> {});
+      other.runAllTasks();
+
+      RecoveredLog log = other.restartHost();
+
+      assertThat(log.tail().getIndex()).isBetween(log.hardState().equals(voted) ? 3L : 2L, 3L);
+    }
+  }
+
+  @Test
+  void writesToOwnSegmentWhileTheDiskIsFull() throws IOException {
+    List<Entry> entries = new ArrayList<>(appendEntries(LogTail.START, 1, true));
+    fixture.disk.setCapacityBytes(fixture.disk.getUsedBytes());
+
+    for (int round = 0; round < 3; round++) {
+      entries.addAll(appendEntries(entries.getLast().header().getTailAfter(), 1, false));
+    }
+
+    fixture.restartHost();
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void rebuildsMissingAndDamagedIndexFiles() throws IOException {
+    List<Entry> entries = fixture.appendSegments(LogTail.START, 2, 12, PAYLOAD_BYTES);
+    fixture.disk.killProcess();
+    List<Path> indexFiles = fixture.listFiles(".locations");
+    fixture.disk.delete(indexFiles.get(0));
+    fixture.disk.flipBit(indexFiles.get(1), 50);
+
+    fixture.restartProcess();
+
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void reportsAndRepairsDamagedSharedEntry() {
+    List<Entry> entries = fixture.appendSegments(LogTail.START, 2, ENTRY_COUNT, PAYLOAD_BYTES);
+    fixture.disk.flipBit(fixture.listFiles(".shared").getFirst(), PAYLOAD_BYTES / 2);
+    assertThat(fixture.readRange(1, entries.size())).hasSize(1);
+    assertThat(fixture.damagedEntries).containsOnly(2L);
+
+    fixture.awaitCompletion(onDone -> fixture.store.repairEntries(entries.subList(1, 2), onDone));
+
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
+  }
+
+  /** Flushes each entry by itself, so that all but the first go to a shared segment. */
   private List<Entry> appendEntries(LogTail start, long term, boolean startsSegment) {
     List<Entry> entries = new ArrayList<>();
     for (LogTail tail = start; entries.size() < ENTRY_COUNT; tail = entries.getLast().header().getTailAfter()) {

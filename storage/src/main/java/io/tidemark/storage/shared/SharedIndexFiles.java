@@ -1,0 +1,133 @@
+package io.tidemark.storage.shared;
+
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.storage.fs.DiskFullException;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
+import io.tidemark.storage.io.FileFormat;
+import io.tidemark.storage.io.StorageContext;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the index of each full shared segment, and loads the segments at a start. An index can be rebuilt from its
+ * segment, so its file is neither flushed nor replaced atomically.
+ */
+public record SharedIndexFiles(StorageContext context) {
+  private static final FileFormat<StoredIndex> FORMAT = new FileFormat<>("TMSX", StoredIndex.class, FormatVersion.V3);
+  private static final String INDEX_SUFFIX = ".locations";
+
+  record StoredIndex(SharedSegment.Header header, List<StoredRun> runs) {}
+
+  /** {@code values} are those of {@link Extents}. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record StoredRun(long logId, int epoch, long firstPosition, byte[] values) {}
+
+  /** A segment at a start, with its index if that is intact. */
+  private record FoundSegment(SharedSegment segment, Optional<StoredIndex> index) {}
+
+  /**
+   * Indexes the write-ahead log of an earlier format, whose files have the layout of a shared segment.
+   *
+   * @param findIndex gives a log's index, or null if its records are to be ignored
+   */
+  public void scanFiles(List<Path> paths, LongFunction<@Nullable SharedLogIndex> findIndex) throws IOException {
+    for (FoundSegment found : findSegments(paths)) {
+      scanSegment(found.segment(), findIndex);
+    }
+  }
+
+  /** Indexes the files that have a valid header or index, and returns their segments, oldest first. */
+  List<SharedSegment> loadSegments(List<Path> paths, LongFunction<@Nullable SharedLogIndex> findIndex)
+      throws IOException {
+    List<SharedSegment> segments = new ArrayList<>();
+    for (FoundSegment found : findSegments(paths)) {
+      SharedSegment segment = found.segment();
+      if (found.index().isPresent()) {
+        found.index().get().runs().forEach(run -> addRun(segment, run, findIndex.apply(run.logId())));
+      } else {
+        scanSegment(segment, findIndex);
+        writeIndex(segment);
+      }
+      segments.add(segment);
+    }
+    return segments;
+  }
+
+  /** Stores all runs of a segment that takes no more records and has had no failed write. */
+  void writeIndex(SharedSegment segment) throws IOException {
+    List<StoredRun> runs = segment.runs.stream().map(run -> encodeRun(run.owner.getAllExtents(run))).toList();
+    // The old file may have another link, or an unreadable block, which fails a write to part of it.
+    deleteIndex(segment.path);
+    try (FileHandle file = context.fileSystem().openFile(getIndexPath(segment.path), OpenOption.CREATE)) {
+      file.write(ByteBuffer.wrap(FORMAT.encode(new StoredIndex(segment.header, runs))), 0);
+    } catch (DiskFullException _) {
+      deleteIndex(segment.path);
+    }
+  }
+
+  void deleteIndex(Path segmentPath) throws IOException {
+    context.fileSystem().delete(getIndexPath(segmentPath));
+  }
+
+  private List<FoundSegment> findSegments(List<Path> paths) throws IOException {
+    List<FoundSegment> found = new ArrayList<>();
+    for (Path path : paths) {
+      Optional<SharedSegment.Header> header;
+      try (FileHandle file = context.fileSystem().openFile(path, OpenOption.WRITE, OpenOption.DIRECT)) {
+        header = SharedSegment.HEADER_FORMAT.readBlock(file, 0, path);
+      }
+      // After a power loss, the index can be that of the file's previous use.
+      Optional<StoredIndex> index = FORMAT.readFile(context.fileSystem(), getIndexPath(path))
+          .filter(stored -> header.isEmpty() || stored.header().equals(header.get()));
+      header.or(() -> index.map(StoredIndex::header))
+          .ifPresent(valid -> found.add(new FoundSegment(new SharedSegment(path, valid), index)));
+    }
+    found.sort(Comparator.comparingLong(candidate -> candidate.segment().header.sequence()));
+    return found;
+  }
+
+  /** A torn write ends the segment. If damage does, the restart rules and repairs cover the loss. */
+  private void scanSegment(SharedSegment segment, LongFunction<@Nullable SharedLogIndex> findIndex) throws IOException {
+    try (FileHandle file = context.fileSystem().openFile(segment.path, OpenOption.WRITE)) {
+      // A killed process may have left writes that are visible but not durable.
+      file.flush();
+    }
+    try (var reader = new SharedSegmentReader(context, segment)) {
+      int position = SharedSegment.HEADER_BYTES;
+      for (var logged = reader.readRecord(position); logged != null; logged = reader.readRecord(position)) {
+        SharedLogIndex index = findIndex.apply(logged.logId());
+        if (index != null) {
+          index.addEntry(segment, logged.epoch(), logged.entry().header(), position);
+        }
+        position += SharedSegment.RECORD_PREFIX_BYTES + logged.entry().getSize();
+      }
+    }
+  }
+
+  private static StoredRun encodeRun(Extents extents) {
+    int valueCount = Extents.VALUES_PER_ENTRY * extents.count();
+    ByteBuffer bytes = ByteBuffer.allocate(Integer.BYTES * valueCount);
+    bytes.asIntBuffer().put(extents.values(), 0, valueCount);
+    return new StoredRun(extents.logId(), extents.epoch(), extents.firstPosition(), bytes.array());
+  }
+
+  private static void addRun(SharedSegment segment, StoredRun run, @Nullable SharedLogIndex index) {
+    if (index != null) {
+      int[] values = new int[run.values().length / Integer.BYTES];
+      ByteBuffer.wrap(run.values()).asIntBuffer().get(values);
+      index.addRun(segment, run.epoch(), run.firstPosition(), values);
+    }
+  }
+
+  private static Path getIndexPath(Path segmentPath) {
+    return segmentPath.resolveSibling(segmentPath.getFileName() + INDEX_SUFFIX);
+  }
+}
