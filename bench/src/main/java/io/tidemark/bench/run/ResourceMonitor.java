@@ -24,13 +24,16 @@ import tools.jackson.databind.node.ObjectNode;
 /** Samples the CPU time of this process and the CPU time, memory and disk use of local nodes. Not thread-safe. */
 final class ResourceMonitor {
   private static final Pattern RESIDENT_SIZE = Pattern.compile("VmRSS:\\s*(\\d+) kB");
+  private static final Pattern WRITTEN_BYTES = Pattern.compile("(?m)^write_bytes: (\\d+)");
 
   private final List<LocalNode> nodes;
   /** The last CPU time seen of every process that a node has had, so that the sum survives restarts. */
   private final Map<Long, Long> cpuNanosByPid = new HashMap<>();
+  private final Map<Long, Long> writtenBytesByPid = new HashMap<>();
   private final List<Sample> samples = new ArrayList<>();
 
-  private record Sample(long timeNanos, long serverCpuNanos, long ownCpuNanos, List<Long> residentMebibytes,
+  private record Sample(long timeNanos, long serverCpuNanos, long ownCpuNanos, long writtenBytes,
+      List<Long> residentMebibytes,
       List<Long> diskMebibytes) {
     boolean hasNodes() {
       return !residentMebibytes.isEmpty();
@@ -48,11 +51,14 @@ final class ResourceMonitor {
     for (LocalNode node : nodes) {
       Optional<ProcessHandle> process = node.findProcess();
       process.ifPresent(handle -> cpuNanosByPid.merge(handle.pid(), getCpuNanos(handle), Math::max));
-      resident.add(process.map(ResourceMonitor::readResidentMebibytes).orElse(0L));
+      process.ifPresent(
+          handle -> writtenBytesByPid.merge(handle.pid(), readProcessValue(handle, "io", WRITTEN_BYTES), Math::max));
+      resident.add(process.map(handle -> readProcessValue(handle, "status", RESIDENT_SIZE) >> 10).orElse(0L));
       disk.add(DirectoryTrees.measureBytes(node.loadConfig().dataDirectory()) >> 20);
     }
     samples.add(new Sample(timeNanos, cpuNanosByPid.values().stream().mapToLong(Long::longValue).sum(),
-        getCpuNanos(ProcessHandle.current()), resident, disk));
+        getCpuNanos(ProcessHandle.current()), writtenBytesByPid.values().stream().mapToLong(Long::longValue).sum(),
+        resident, disk));
   }
 
   /** Sums the CPU time of all processes of the run, and takes the nodes' figures from the first that has any. */
@@ -65,8 +71,9 @@ final class ResourceMonitor {
         cpuNanos += series[second].ownCpuNanos;
       }
       Sample sample = source[second];
-      samples.set(second, new Sample(sample.timeNanos, sample.serverCpuNanos, cpuNanos, sample.residentMebibytes,
-          sample.diskMebibytes));
+      samples.set(second,
+          new Sample(sample.timeNanos, sample.serverCpuNanos, cpuNanos, sample.writtenBytes, sample.residentMebibytes,
+              sample.diskMebibytes));
     }
   }
 
@@ -96,6 +103,8 @@ final class ResourceMonitor {
     long achievedRate = result.path("achieved_rate").asLong();
     if (achievedRate > 0) {
       result.put("server_cpu_s_per_million", Latencies.round(serverCores * 1e6 / achievedRate));
+      result.put("disk_bytes_per_record",
+          Math.round((last.writtenBytes() - first.writtenBytes()) * 1e9 / elapsedNanos / achievedRate));
     }
     result.set("node_rss_mib", summarize(measured, Sample::residentMebibytes));
     result.set("node_disk_mib", summarize(measured, Sample::diskMebibytes));
@@ -114,10 +123,10 @@ final class ResourceMonitor {
   }
 
   /** Returns 0 if the process has just exited or the system has no {@code /proc}. */
-  private static long readResidentMebibytes(ProcessHandle process) {
+  private static long readProcessValue(ProcessHandle process, String fileName, Pattern pattern) {
     try {
-      Matcher matcher = RESIDENT_SIZE.matcher(Files.readString(Path.of("/proc", process.pid() + "", "status")));
-      return matcher.find() ? Long.parseLong(matcher.group(1)) >> 10 : 0;
+      Matcher matcher = pattern.matcher(Files.readString(Path.of("/proc", process.pid() + "", fileName)));
+      return matcher.find() ? Long.parseLong(matcher.group(1)) : 0;
     } catch (IOException _) {
       return 0;
     }
