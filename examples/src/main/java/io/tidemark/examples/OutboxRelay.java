@@ -1,9 +1,9 @@
 package io.tidemark.examples;
 
-import io.tidemark.client.AppendSession;
+import io.tidemark.client.NewRecord;
 import io.tidemark.client.TidemarkClient;
-import io.tidemark.client.TidemarkException;
-import io.tidemark.protocol.ErrorCode;
+import io.tidemark.client.outbox.Outbox;
+import io.tidemark.client.outbox.OutboxRunner;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -11,27 +11,17 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Properties;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-
 /**
  * Moves the rows of a SQLite table {@code outbox} to a log, each exactly once, wherever the process is killed.
  *
  * <p>
- * A row's id is its record's number in a named session. Reopening the session fences the previous process and tells the
- * last id that was stored, so the database need not remember what was sent. This relies on ids becoming visible in
- * increasing order and never being reused. SQLite's single writer and AUTOINCREMENT ensure both; a sequence in a
- * database with concurrent writers does not.
+ * A row's id is its number. This relies on ids becoming visible in increasing order and never being reused. SQLite's
+ * single writer and AUTOINCREMENT ensure both; a sequence in a database with concurrent writers does not.
  */
-public final class OutboxRelay {
-  private static final Logger LOGGER = LoggerFactory.getLogger(OutboxRelay.class);
-  private static final long IDLE_MILLIS = 50;
-  private static final long REOPEN_DELAY_MILLIS = 1000;
-  private static final Set<ErrorCode> TEMPORARY_CODES = Set.of(ErrorCode.OUTCOME_UNKNOWN, ErrorCode.NO_QUORUM,
-      ErrorCode.OVERLOADED, ErrorCode.UNREACHABLE, ErrorCode.DISK_FULL);
-
+public final class OutboxRelay implements Outbox {
   private OutboxRelay() {}
 
   /** Relays rows until the process is stopped, or another relay opens the same session. */
@@ -40,19 +30,9 @@ public final class OutboxRelay {
       System.err.println("usage: OutboxRelay HOST:PORT[,HOST:PORT...] LOG SESSION DATABASE_FILE");
       System.exit(2);
     }
-    try (TidemarkClient client = TidemarkClient.connect(arguments[0]);
-        Connection database = openDatabase(Path.of(arguments[3]))) {
-      while (true) {
-        try (AppendSession session = client.openSession(arguments[1], arguments[2])) {
-          relayRows(database, session);
-        } catch (TidemarkException e) {
-          if (!TEMPORARY_CODES.contains(e.getCode())) {
-            throw e;
-          }
-          LOGGER.warn("Reopening the session after {}: {}", e.getCode(), e.getMessage());
-          Thread.sleep(REOPEN_DELAY_MILLIS);
-        }
-      }
+    try (TidemarkClient client = TidemarkClient.connect(arguments[0])) {
+      new OutboxRunner(client, arguments[1], arguments[2], new OutboxRelay())
+          .run(() -> openDatabase(Path.of(arguments[3])));
     }
   }
 
@@ -68,32 +48,27 @@ public final class OutboxRelay {
     return database;
   }
 
-  private static void relayRows(Connection database, AppendSession session) throws SQLException, InterruptedException {
-    LOGGER.info("Relaying the rows after id {}", session.getLastNumber());
-    try (PreparedStatement select = database
-        .prepareStatement("SELECT id, key, value FROM outbox WHERE id > ? ORDER BY id LIMIT 500");
-        PreparedStatement delete = database.prepareStatement("DELETE FROM outbox WHERE id <= ?")) {
-      while (true) {
-        if (appendRows(select, session) == 0) {
-          Thread.sleep(IDLE_MILLIS);
-          continue;
+  @Override
+  public List<Entry> fetchEntries(Connection database, long lastNumber) throws SQLException {
+    List<Entry> entries = new ArrayList<>();
+    try (PreparedStatement select =
+        database.prepareStatement("SELECT id, key, value FROM outbox WHERE id > ? ORDER BY id LIMIT 500")) {
+      select.setLong(1, lastNumber);
+      try (ResultSet rows = select.executeQuery()) {
+        while (rows.next()) {
+          entries
+              .add(new Entry(rows.getLong("id"), List.of(NewRecord.of(rows.getBytes("key"), rows.getBytes("value")))));
         }
-        session.flush();
-        // Only frees space: a row that survives a crash here is skipped because of its id.
-        delete.setLong(1, session.getLastNumber());
-        delete.executeUpdate();
       }
     }
+    return entries;
   }
 
-  private static int appendRows(PreparedStatement select, AppendSession session) throws SQLException {
-    int rowCount = 0;
-    select.setLong(1, session.getLastNumber());
-    try (ResultSet rows = select.executeQuery()) {
-      for (; rows.next(); rowCount++) {
-        session.append(rows.getLong("id"), rows.getBytes("key"), rows.getBytes("value"));
-      }
+  @Override
+  public void deleteRows(Connection database, long lastNumber) throws SQLException {
+    try (PreparedStatement delete = database.prepareStatement("DELETE FROM outbox WHERE id <= ?")) {
+      delete.setLong(1, lastNumber);
+      delete.executeUpdate();
     }
-    return rowCount;
   }
 }
