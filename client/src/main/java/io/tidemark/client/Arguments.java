@@ -16,8 +16,7 @@ final class Arguments {
   }
 
   static String requireConsumerName(String name) {
-    Names.requireValidName("consumer name", ShardNames.getConsumerName(name));
-    return name;
+    return ShardNames.requireValidName("consumer name", name);
   }
 
   static String requireSnapshotKind(String kind) {

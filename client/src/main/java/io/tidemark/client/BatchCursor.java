@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.protocol.record.RecordCursor;
+import io.tidemark.protocol.record.RecordMatcher;
 import java.lang.ref.Reference;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -59,6 +60,10 @@ public final class BatchCursor {
       }
     }
     return false;
+  }
+
+  int computeShard(RecordMatcher matcher) {
+    return (int) fence(matcher.computeShard(getRecord()));
   }
 
   /** Returns the offset of the record. */

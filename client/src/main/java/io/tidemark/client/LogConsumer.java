@@ -90,10 +90,6 @@ public final class LogConsumer implements AutoCloseable {
     return reader;
   }
 
-  boolean isAboveRestore(long offset) {
-    return reader.isAboveRestore(offset);
-  }
-
   /** See {@link LogReader#getEndOffset()}. */
   public long getEndOffset() {
     return reader.getEndOffset();

@@ -144,6 +144,12 @@ public final class PartitionedReader implements AutoCloseable {
     return memory;
   }
 
+  /** Returns the memory for one partition, within {@code limit} if that is not null. */
+  ReadMemory selectMemory(@Nullable ReadMemory limit) {
+    return limit == null ? memory
+        : new ReadMemory(limit.quota(), limit.getProgress(), limit.onStalled(), memory.maxWindowBytes());
+  }
+
   void addConsumer(int partition, LogConsumer consumer) {
     consumers.put(partition, consumer);
     addReader(partition, consumer.getReader());

@@ -17,26 +17,24 @@ import java.util.Optional;
  * so it never takes the consumer back from a successor.
  */
 final class ProjectionConsumer {
-  private final TidemarkClient client;
   private final BlockingClient calls;
   private final ProjectionOptions options;
   /** The epoch that this run holds; 0 before it has one, or while its own command may have changed it. */
   private long epoch;
 
   ProjectionConsumer(TidemarkClient client, ProjectionOptions options) {
-    this.client = client;
     this.options = options;
     calls = client.getBlockingClient();
   }
 
   /** Returns the consumer, registered with the projection's options and at {@code checkpointOffset}. */
-  LogConsumer openConsumerAt(long checkpointOffset, boolean follow) {
+  ConsumerInfo openConsumerAt(long checkpointOffset) {
     Response.LogLocation location = calls.resolveLog(options.logName());
     String name = options.consumerName();
     while (true) {
       ConsumerInfo consumer = findHeldConsumer(location).orElseGet(() -> takeOver(location, checkpointOffset));
       if (consumer.checkpointOffset() == checkpointOffset) {
-        return client.resumeConsumer(location, consumer, ReadOptions.fromCheckpoint(name).follow(follow));
+        return consumer;
       }
       if (consumer.checkpointOffset() > checkpointOffset) {
         epoch = 0;

@@ -60,12 +60,15 @@ public final class ShardedConsumer implements AutoCloseable {
   private final int shardsPerPartition;
   private final ShardMembership membership;
   private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
+  private final @Nullable ReadMemory memory;
   private @Nullable PartitionedReader reader;
   private long leaseId;
   private int partition;
   private boolean closed;
 
-  ShardedConsumer(BlockingClient client, String logName, ReadOptions options) {
+  ShardedConsumer(BlockingClient client, String logName, ReadOptions options, Optional<SuspendedInstance> suspended,
+      @Nullable ReadMemory memory) {
+    this.memory = memory;
     this.client = client;
     this.logName = logName;
     this.options = options;
@@ -79,6 +82,8 @@ public final class ShardedConsumer implements AutoCloseable {
     firstFilter = firstShard.map(ConsumerInfo::filter).orElse(RecordFilter.ALL);
     shardsPerPartition = firstShard.map(shard -> shard.filter().shardCount()).orElse(1);
     membership = new ShardMembership(client.async, partitions.get(0), name, shardsPerPartition * partitions.size());
+    suspended.filter(instance -> instance.logId() == partitions.get(0).logId()).ifPresentOrElse(this::resumeInstance,
+        membership::join);
   }
 
   /** Returns the next records of this instance's shards in one partition, or none after {@code timeout}. */
@@ -120,6 +125,19 @@ public final class ShardedConsumer implements AutoCloseable {
   }
 
   /**
+   * Returns one of {@link #listShards()} as it was when this instance opened it. Its epoch exceeds that of each earlier
+   * holder, so an external store can fence them with it.
+   */
+  public ConsumerInfo getShardInfo(int index) {
+    return getShard(index).consumer;
+  }
+
+  /** Returns the offset below which {@link #poll} has returned all records of one of {@link #listShards()}. */
+  public long getNextOffset(int index) {
+    return getShard(index).nextOffset;
+  }
+
+  /**
    * Checkpoints all polled records, and those that the filter has skipped. It ignores a shard that another instance
    * has taken over, which repeats those records.
    */
@@ -141,6 +159,24 @@ public final class ShardedConsumer implements AutoCloseable {
     return CompletableFuture.allOf(commits.toArray(new CompletableFuture<?>[0])).thenApply(unused -> commits.size());
   }
 
+  /**
+   * Closes this object, but keeps the instance's shards until its lease expires. Returns the state with which any
+   * client can continue it, for a service that polls on behalf of others.
+   *
+   * @param endOffset the records of the last poll from this offset on will be returned again
+   */
+  public String suspend(long endOffset) {
+    requireOpen();
+    closed = true;
+    closeReader();
+    List<SuspendedInstance.ShardPosition> positions = new ArrayList<>();
+    shards.forEach((index, shard) -> positions.add(new SuspendedInstance.ShardPosition(index, shard.consumer.epoch(),
+        index / shardsPerPartition == partition ? Math.min(shard.nextOffset, endOffset) : shard.nextOffset,
+        shard.leaderEpochId)));
+    ShardMembership.Member member = membership.suspend();
+    return new SuspendedInstance(partitions.get(0).logId(), member.instanceId(), member.sequence(), positions).format();
+  }
+
   /** Waits for the requested checkpoints, and hands the shards to the other instances. */
   @Override
   public void close() {
@@ -158,10 +194,54 @@ public final class ShardedConsumer implements AutoCloseable {
     client.await(departure);
   }
 
-  private void updateShards() {
+  /** Keeps the shards that no other instance has opened since. */
+  private void resumeInstance(SuspendedInstance instance) {
+    Map<Integer, List<ConsumerInfo>> consumersByPartition = new TreeMap<>();
+    for (SuspendedInstance.ShardPosition position : instance.shards()) {
+      int partitionIndex = Math.floorDiv(position.index(), shardsPerPartition);
+      if (partitionIndex < 0 || partitionIndex >= partitions.size()) {
+        continue;
+      }
+      Response.LogLocation location = partitions.get(partitionIndex);
+      consumersByPartition.computeIfAbsent(partitionIndex,
+          unused -> client.queryLog(location, new Query.ListConsumers(), ConsumerResponse.ConsumerList.class)
+              .consumers())
+          .stream().filter(consumer -> consumer.epoch() == position.epoch()
+              && consumer.state() == ConsumerInfo.State.REGISTERED
+              && consumer.name().equals(formatShardName(position.index())))
+          .forEach(consumer -> {
+            Shard shard = new Shard(consumer, new CheckpointWriter(client.async, location, consumer));
+            shard.nextOffset = Math.max(shard.nextOffset, position.nextOffset());
+            shard.leaderEpochId = position.leaderEpochId();
+            shards.put(position.index(), shard);
+          });
+    }
+    checkpoint();
+    client
+        .await(membership.resume(new ShardMembership.Member(instance.instanceId(), instance.sequence()), listShards()));
+  }
+
+  private String formatShardName(int index) {
+    String name = options.getConsumerName();
+    return hasKeyShards ? ShardNames.formatName(name, index % shardsPerPartition) : name;
+  }
+
+  private Shard getShard(int index) {
+    Shard shard = shards.get(index);
+    if (shard == null) {
+      throw new IllegalArgumentException("shard " + index + " is not among this instance's shards " + shards.keySet());
+    }
+    return shard;
+  }
+
+  private void requireOpen() {
     if (closed) {
       throw TidemarkException.of(ErrorCode.CLOSED, "the consumer is closed");
     }
+  }
+
+  private void updateShards() {
+    requireOpen();
     ShardMembership.Assignment assignment = membership.claimAssignment();
     new TreeMap<>(shards).forEach((index, shard) -> {
       if (assignment.leaseId() != leaseId || !assignment.shards().contains(index)
@@ -175,11 +255,8 @@ public final class ShardedConsumer implements AutoCloseable {
       if (!shards.containsKey(index)) {
         closeReader();
         Response.LogLocation location = partitions.get(index / shardsPerPartition);
-        String name = options.getConsumerName();
-        int keyShard = index % shardsPerPartition;
-        var open = !hasKeyShards ? new ConsumerCommand.OpenConsumer(name)
-            : new ConsumerCommand.OpenConsumer(ShardNames.formatName(name, keyShard), Optional.empty(),
-                firstFilter.withShard(keyShard, shardsPerPartition));
+        var open = new ConsumerCommand.OpenConsumer(formatShardName(index), Optional.empty(),
+            hasKeyShards ? firstFilter.withShard(index % shardsPerPartition, shardsPerPartition) : RecordFilter.ALL);
         ConsumerInfo consumer = client.commitCommand(location, open, ConsumerResponse.ConsumerResult.class).consumer();
         shards.put(index, new Shard(consumer, new CheckpointWriter(client.async, location, consumer)));
       }
@@ -220,7 +297,7 @@ public final class ShardedConsumer implements AutoCloseable {
         .withShards(held.keySet().stream().map(shard -> shard % shardsPerPartition).toList(), shardsPerPartition);
     SubscriptionSpec spec = options.createSpec(location, lowest.nextOffset, client.timeout)
         .withLeaderEpochId(lowest.leaderEpochId).withFilter(filter);
-    LogReader opened = LogReader.open(client, location, spec, 0, null, target.getMemory(), unused -> {});
+    LogReader opened = LogReader.open(client, location, spec, 0, null, target.selectMemory(memory), unused -> {});
     if (hasKeyShards) {
       long[] startOffsets = new long[shardsPerPartition];
       held.forEach((shardIndex, shard) -> startOffsets[shardIndex % shardsPerPartition] = shard.nextOffset);

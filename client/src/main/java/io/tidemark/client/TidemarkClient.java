@@ -17,6 +17,7 @@ import io.tidemark.transport.netty.NettyNetwork;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
@@ -119,9 +120,7 @@ public final class TidemarkClient implements AutoCloseable {
   /** Like {@link #openConsumer(String, String)}, with options that start with {@link ReadOptions#fromCheckpoint}. */
   public LogConsumer openConsumer(String logName, ReadOptions options) {
     Response.LogLocation location = client.resolveLog(logName);
-    return resumeConsumer(location,
-        options.openConsumer(client, location),
-        options);
+    return resumeConsumer(location, options.openConsumer(client, location), options, null);
   }
 
   /** Opens an anonymous session over all partitions of a log. An unpartitioned log counts as one partition. */
@@ -149,11 +148,9 @@ public final class TidemarkClient implements AutoCloseable {
       @Nullable ReadMemory memory) {
     return PartitionedReader.open(client, logName, (reader, location) -> {
       int partition = Partitions.findIndex(location.name()).orElse(0);
-      ReadMemory partitionMemory = memory == null ? reader.getMemory()
-          : new ReadMemory(memory.quota(), memory.getProgress(), memory.onStalled(),
-              reader.getMemory().maxWindowBytes());
       reader.addReader(partition,
-          addReader(getOptions.apply(partition).openReader(client, location, partitionMemory, readers::remove)));
+          addReader(
+              getOptions.apply(partition).openReader(client, location, reader.selectMemory(memory), readers::remove)));
     });
   }
 
@@ -172,24 +169,33 @@ public final class TidemarkClient implements AutoCloseable {
 
   /** Like {@link #joinConsumer(String, String)}, with options that start with {@link ReadOptions#fromCheckpoint}. */
   public ShardedConsumer joinConsumer(String logName, ReadOptions options) {
-    return new ShardedConsumer(client, logName, options.follow(true));
+    return joinConsumer(logName, options, "", null);
+  }
+
+  /**
+   * Continues the instance whose {@link ShardedConsumer#suspend} returned {@code state}, and checkpoints what it had
+   * polled. An empty {@code state} starts a new instance. It reads within {@code memory} if that is not null.
+   */
+  public ShardedConsumer joinConsumer(String logName, ReadOptions options, String state, @Nullable ReadMemory memory) {
+    return new ShardedConsumer(client, logName, options.follow(true),
+        Optional.of(state).filter(text -> !text.isEmpty()).map(SuspendedInstance::parse), memory);
   }
 
   BlockingClient getBlockingClient() {
     return client;
   }
 
-  /** Reads from the checkpoint as the instance that holds the epoch of {@code consumer}, and fences nobody. */
-  LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options) {
-    return resumeConsumer(location, consumer, options, null);
+  /** Opens a reader that is closed with this client. */
+  LogReader openReader(Response.LogLocation location, SubscriptionSpec spec, long consumerEpoch,
+      @Nullable ReadMemory memory) {
+    return addReader(LogReader.open(client, location, spec, consumerEpoch, null, memory, readers::remove));
   }
 
   private LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options,
       @Nullable ReadMemory memory) {
     SubscriptionSpec spec =
         options.createSpec(location, consumer.checkpointOffset(), client.timeout).withFilter(consumer.filter());
-    LogReader reader =
-        addReader(LogReader.open(client, location, spec, consumer.epoch(), null, memory, readers::remove));
+    LogReader reader = openReader(location, spec, consumer.epoch(), memory);
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
   }
 

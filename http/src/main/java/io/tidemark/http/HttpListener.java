@@ -7,6 +7,7 @@ import io.tidemark.http.metrics.MonitoringRoutes;
 import io.tidemark.http.operations.AppendRoute;
 import io.tidemark.http.operations.ClusterRoutes;
 import io.tidemark.http.operations.ConsumerRoutes;
+import io.tidemark.http.operations.JoinRoute;
 import io.tidemark.http.operations.LogRoutes;
 import io.tidemark.http.operations.MemoryBudget;
 import io.tidemark.http.operations.ReadRoute;
@@ -79,7 +80,7 @@ public final class HttpListener implements AutoCloseable {
         LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(),
         new SnapshotRoutes(memory).listRoutes(), RetentionRoutes.listRoutes(), SessionRoutes.listRoutes(),
         List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
-            new ReadRoute(memory, recordMemory).getRoute(),
+            new ReadRoute(memory, recordMemory).getRoute(), new JoinRoute(recordMemory).getRoute(),
             StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }

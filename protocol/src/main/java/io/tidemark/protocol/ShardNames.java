@@ -17,6 +17,12 @@ public final class ShardNames {
     return name.indexOf(':') < 0 ? name : SUFFIX.matcher(name).replaceFirst("");
   }
 
+  /** Returns the {@code name} of a consumer or a shard, or throws {@link IllegalArgumentException}. */
+  public static String requireValidName(String role, String name) {
+    Names.requireValidName(role, getConsumerName(name));
+    return name;
+  }
+
   public static boolean isShard(String name) {
     return !getConsumerName(name).equals(name);
   }

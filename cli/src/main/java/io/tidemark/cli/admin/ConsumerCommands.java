@@ -31,7 +31,7 @@ public final class ConsumerCommands {
 
   /** A command whose second parameter is the name of a consumer. */
   abstract static class ConsumerCommand extends LogCommand {
-    @Parameters(index = "1", paramLabel = "NAME", converter = Converters.NameConverter.class,
+    @Parameters(index = "1", paramLabel = "NAME", converter = Converters.ConsumerNameConverter.class,
         description = "The consumer's name.")
     String consumerName;
 

@@ -3,6 +3,7 @@ package io.tidemark.cli.command;
 import io.tidemark.api.TextArguments;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.Units;
 import java.time.Duration;
 import java.time.Instant;
@@ -36,11 +37,19 @@ public final class Converters {
     }
   }
 
-  /** The name of a log, session, consumer or snapshot kind. */
+  /** The name of a session or snapshot kind. */
   public static final class NameConverter implements ITypeConverter<String> {
     @Override
     public String convert(String text) {
       return parseArgument(text, name -> Names.requireValidName("name", name));
+    }
+  }
+
+  /** The name of a consumer or of one of its shards. */
+  public static final class ConsumerNameConverter implements ITypeConverter<String> {
+    @Override
+    public String convert(String text) {
+      return parseArgument(text, name -> ShardNames.requireValidName("name", name));
     }
   }
 

@@ -7,12 +7,14 @@ import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.FilterOptions;
 import io.tidemark.client.LogRecord;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.record.RecordCursor;
+import io.tidemark.protocol.record.RecordMatcher;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -76,9 +78,13 @@ public final class ArchiveCommands {
     @Option(names = "--values-only", description = "Without --json: print only the values.")
     private boolean valuesOnly;
 
+    @Mixin
+    private FilterOptions filter = new FilterOptions();
+
     @Override
     protected void run() {
       var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
+      var matcher = new RecordMatcher(filter.getFilter());
       archive.useArchive(reader -> {
         Manifest manifest = reader.selectManifest(logName, archive.getInstance());
         long startOffset = Objects.requireNonNullElse(fromOffset, manifest.floorOffset());
@@ -91,17 +97,17 @@ public final class ArchiveCommands {
         }
         reader.visitEntries(manifest, startOffset, entry -> {
           if (entry.header().recordCount() > 0) {
-            printRecords(entry, startOffset, printer);
+            printRecords(entry, startOffset, matcher, printer);
           }
           return remainingCount > 0;
         });
       });
     }
 
-    private void printRecords(Entry entry, long startOffset, RecordPrinter printer) {
+    private void printRecords(Entry entry, long startOffset, RecordMatcher matcher, RecordPrinter printer) {
       var cursor = new RecordCursor(DataEntries.retainBatches(entry, startOffset).nioBuffer());
       while (remainingCount > 0 && cursor.advance()) {
-        if (cursor.getOffset() >= startOffset) {
+        if (cursor.getOffset() >= startOffset && matcher.test(cursor)) {
           printer.printRecord(new LogRecord(cursor.getOffset(), cursor.getTimestamp(), cursor.copyKey(),
               cursor.copyValue(), cursor.copyHeaders()), "");
           remainingCount--;

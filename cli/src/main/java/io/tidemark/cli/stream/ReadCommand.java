@@ -51,7 +51,7 @@ public final class ReadCommand extends LogCommand {
       description = "Start at a time, such as 2030-01-31T08:00:00Z, or a duration before now, such as 2h.")
   private @Nullable Instant fromTime;
 
-  @Option(names = "--consumer", paramLabel = "NAME", converter = Converters.NameConverter.class,
+  @Option(names = "--consumer", paramLabel = "NAME", converter = Converters.ConsumerNameConverter.class,
       description = "Start at this consumer's checkpoint.")
   private @Nullable String consumerName;
 

@@ -1,6 +1,7 @@
 package io.tidemark.client.internal;
 
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
@@ -26,11 +27,15 @@ public final class ShardMembership {
   /** {@code leaseId} changes when a lease has expired, so that others may have held the shards meanwhile. */
   public record Assignment(long leaseId, List<Integer> shards) {}
 
+  /** An instance, and the sequence of its next renewal. */
+  public record Member(long instanceId, long sequence) {}
+
   private final AsyncClient client;
   private final Response.LogLocation location;
   private final String consumerName;
   private final int shardCount;
   private final Set<Integer> heldShards = new TreeSet<>();
+  private final CompletableFuture<Response> firstAssignment = new CompletableFuture<>();
   private Assignment assignment = new Assignment(0, List.of());
   private @Nullable Failure failure;
   private long instanceId;
@@ -38,15 +43,41 @@ public final class ShardMembership {
   private long leaseStartNanos;
   private long lastUseNanos;
   private boolean hasLeft;
+  private boolean isSuspended;
 
-  /** Joins at the leader of {@code location}. */
+  /** The leader of {@code location} assigns the shards. */
   public ShardMembership(AsyncClient client, Response.LogLocation location, String consumerName, int shardCount) {
     this.client = client;
     this.location = location;
     this.consumerName = consumerName;
     this.shardCount = shardCount;
     lastUseNanos = client.getEventLoop().getNanoTime();
+  }
+
+  /** Starts the renewals. */
+  public void join() {
     client.getEventLoop().execute(this::renewLease);
+  }
+
+  /** Starts the renewals for a suspended {@code member}. Completes with its assignment, or stops them and fails. */
+  public synchronized CompletableFuture<Response> resume(Member member, Collection<Integer> shards) {
+    instanceId = member.instanceId();
+    sequence = member.sequence();
+    heldShards.addAll(shards);
+    client.getEventLoop().schedule(Limits.SHARD_LEASE.toNanos(), () -> firstAssignment.completeExceptionally(
+        TidemarkException.of(ErrorCode.NO_QUORUM, "no leader has renewed the instance's lease; repeat the request")));
+    join();
+    return firstAssignment.whenComplete((unused, error) -> {
+      if (error != null) {
+        suspend();
+      }
+    });
+  }
+
+  /** Stops the renewals without releasing any shard. */
+  public synchronized Member suspend() {
+    isSuspended = true;
+    return new Member(instanceId, sequence);
   }
 
   /** Returns the shards to read. Each counts as held until {@link #releaseShardsExcept} omits it. */
@@ -81,7 +112,7 @@ public final class ShardMembership {
   private synchronized void renewLease() {
     long sendNanos = client.getEventLoop().getNanoTime();
     instanceId = instanceId == 0 ? client.getContext().random.nextLong() : instanceId;
-    if (hasLeft) {
+    if (hasLeft || isSuspended) {
       return;
     }
     if (sendNanos - lastUseNanos > MAX_IDLE_NANOS) {
@@ -101,12 +132,14 @@ public final class ShardMembership {
   private synchronized void handleResponse(Response response, long sendNanos) {
     if (response instanceof Failure refusal && !Failures.isTransient(refusal)) {
       failure = refusal;
+      firstAssignment.completeExceptionally(TidemarkException.of(refusal));
       return;
     }
     if (response instanceof ConsumerResponse.ShardAssignment assigned) {
       expireLease();
       leaseStartNanos = sendNanos;
       assignment = new Assignment(assignment.leaseId(), assigned.shards());
+      firstAssignment.complete(assigned);
     }
     client.getEventLoop().schedule(RENEWAL_INTERVAL_NANOS, this::renewLease);
   }

@@ -10,6 +10,7 @@ import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Response;
 import java.util.List;
 
@@ -90,6 +91,6 @@ public final class ConsumerRoutes {
   }
 
   private static String getConsumerName(Call call) {
-    return call.getArguments().requireName("name");
+    return call.getArguments().requireValue("name", name -> ShardNames.requireValidName("name", name));
   }
 }

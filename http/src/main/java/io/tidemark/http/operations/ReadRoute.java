@@ -1,10 +1,8 @@
 package io.tidemark.http.operations;
 
 import io.tidemark.api.FilterArguments;
-import io.tidemark.api.RecordJson;
 import io.tidemark.api.TextArguments;
 import io.tidemark.client.LogReader;
-import io.tidemark.client.LogRecord;
 import io.tidemark.client.PartitionBatch;
 import io.tidemark.client.PartitionedReader;
 import io.tidemark.client.PositionToken;
@@ -13,7 +11,6 @@ import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
-import io.tidemark.http.routing.JsonResponse;
 import io.tidemark.http.routing.Route;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.Address;
@@ -22,7 +19,6 @@ import io.tidemark.protocol.model.RecordFilter;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Iterator;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.stream.Stream;
@@ -48,14 +44,13 @@ public final class ReadRoute {
   public Route getRoute() {
     return Route.of("GET /api/v1/logs/{log}/records", this::streamRecords).withQuery("from", "from_time", "consumer",
         "follow", "limit", "node", "proxy", "local", "base64", "position_token", "force", "key", "key_prefix", "header",
-        "shard");
+        "shard", "progress");
   }
 
   private void streamRecords(Call call) throws IOException {
     Arguments arguments = call.getArguments();
-    boolean base64 = arguments.isSet("base64");
     boolean follow = arguments.isSet("follow");
-    long remainingCount = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
+    var lines = new RecordLines(call, recordMemory, arguments.findNumber("limit").orElse(Long.MAX_VALUE));
     ReadOptions options =
         selectStart(arguments).follow(follow).filter(parseFilter(arguments)).local(arguments.isSet("local"))
             .node(arguments.findValue("node", TextArguments::parseNodeId).orElse(0));
@@ -73,59 +68,42 @@ public final class ReadRoute {
         if (reader.getPositionToken().getConsumerEpoch() != 0) {
           call.getExchange().getResponseHeaders().set("x-consumer-epoch", reader.getPositionToken().getConsumerEpoch());
         }
-        JsonResponse lines = call.startLines();
-        while (remainingCount > 0 && !reader.isAtEnd() && call.getExchange().isClientConnected()) {
+        OptionalInt partition = Partitions.findIndex(call.getLogName());
+        lines.start();
+        lines.writeProgress(reader.getNextOffset(), reader.getPositionToken());
+        while (lines.acceptsRecords() && !reader.isAtEnd()) {
           if (follow) {
             lines.flush();
           }
           RecordBatch batch = reader.poll(POLL_TIMEOUT);
-          if (!batch.isEmpty()) {
-            try (var _ = recordMemory.reserveHeap(batch, call.getExchange())) {
-              remainingCount -=
-                  writeRecords(Partitions.findIndex(call.getLogName()), batch, reader.getPositionToken().toString(),
-                      remainingCount, lines, base64);
-            }
-          }
+          long nextOffset = lines.writeRecords(partition, batch, reader.getPositionToken());
+          lines.writeProgress(nextOffset, reader.getPositionToken());
         }
       } catch (TidemarkException e) {
         if (!PartitionedRecords.isPartitionedLog(call, e)) {
           throw e;
         }
-        streamPartitions(call, options, remainingCount);
+        streamPartitions(call, options, lines);
       }
     }
   }
 
-  private void streamPartitions(Call call, ReadOptions options, long maxCount) throws IOException {
+  private void streamPartitions(Call call, ReadOptions options, RecordLines lines) throws IOException {
     try (PartitionedReader reader = call.getClient().openPartitionedReader(call.getLogName(), _ -> options,
         recordMemory.createReadMemory(call.getExchange()))) {
-      JsonResponse lines = call.startLines();
-      long remainingCount = maxCount;
-      while (remainingCount > 0 && !reader.isAtEnd() && call.getExchange().isClientConnected()) {
+      if (call.getArguments().isSet("progress")) {
+        throw new IllegalArgumentException("on a partitioned log, progress needs partition; or join the consumer");
+      }
+      lines.start();
+      while (lines.acceptsRecords() && !reader.isAtEnd()) {
         if (call.getArguments().isSet("follow")) {
           lines.flush();
         }
         if (reader.poll(POLL_TIMEOUT).orElse(null) instanceof PartitionBatch(int partition, RecordBatch batch)) {
-          try (var _ = recordMemory.reserveHeap(batch, call.getExchange())) {
-            remainingCount -=
-                writeRecords(OptionalInt.of(partition), batch, reader.getPositionToken(partition).toString(),
-                    remainingCount, lines, call.getArguments().isSet("base64"));
-          }
+          lines.writeRecords(OptionalInt.of(partition), batch, reader.getPositionToken(partition));
         }
       }
     }
-  }
-
-  /** Returns the number of records that were written. No copy outlives this call. */
-  private static long writeRecords(OptionalInt partition, RecordBatch batch, String positionToken, long maxCount,
-      JsonResponse lines,
-      boolean base64) {
-    long recordCount = Math.min(maxCount, batch.size());
-    Iterator<LogRecord> records = batch.iterator();
-    for (long index = 0; index < recordCount; index++) {
-      lines.writeLine(generator -> RecordJson.writeRecord(generator, partition, records.next(), positionToken, base64));
-    }
-    return recordCount;
   }
 
   /** A caller must not make the node connect to an address of its choice. */

@@ -1,0 +1,31 @@
+package io.tidemark.client;
+
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.codec.Codec;
+import java.util.Base64;
+import java.util.List;
+
+/**
+ * What {@link ShardedConsumer#suspend} returns, so that any client can continue the instance.
+ *
+ * @param sequence that of the instance's next lease renewal
+ */
+record SuspendedInstance(long logId, long instanceId, long sequence, List<ShardPosition> shards) {
+  private static final Codec<SuspendedInstance> CODEC = Codec.of(SuspendedInstance.class);
+
+  /** The records of shard {@code index} below {@code nextOffset} were returned in the consumer's {@code epoch}. */
+  record ShardPosition(int index, long epoch, long nextOffset, long leaderEpochId) {}
+
+  static SuspendedInstance parse(String text) {
+    try {
+      return CODEC.decode(Base64.getUrlDecoder().decode(text.strip()));
+    } catch (IllegalArgumentException | MalformedDataException e) {
+      throw new IllegalArgumentException("instance " + Names.quote(text) + " is not the state of a joined consumer", e);
+    }
+  }
+
+  String format() {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(CODEC.encode(this));
+  }
+}

@@ -1,0 +1,63 @@
+package io.tidemark.http.operations;
+
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.RecordBatch;
+import io.tidemark.client.ShardedConsumer;
+import io.tidemark.http.routing.Arguments;
+import io.tidemark.http.routing.Call;
+import io.tidemark.http.routing.JsonResponse;
+import io.tidemark.http.routing.Route;
+import java.time.Duration;
+import java.util.List;
+import java.util.OptionalInt;
+
+/**
+ * {@code tidemark read --join}, as one request per poll. The client keeps the instance's state, so any node can answer,
+ * and sending the state back is what checkpoints the previous records.
+ */
+public final class JoinRoute {
+  private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
+  /** The client must process a response within its lease. */
+  private static final long DEFAULT_LIMIT = 1000;
+
+  private final RecordMemory recordMemory;
+
+  public JoinRoute(RecordMemory recordMemory) {
+    this.recordMemory = recordMemory;
+  }
+
+  public Route getRoute() {
+    return Route.of("POST /api/v1/logs/{log}/consumers/{name}/join", this::pollShards).withFields("instance", "limit",
+        "base64", "leave");
+  }
+
+  private void pollShards(Call call) {
+    Arguments arguments = call.getArguments();
+    var lines = new RecordLines(call, recordMemory, arguments.findNumber("limit").orElse(DEFAULT_LIMIT));
+    boolean isLeaving = arguments.isSet("leave");
+    boolean isPartitioned = call.getAdmin().getPartitionCount(call.getLogName()) > 0;
+    try (ShardedConsumer consumer = call.getClient().joinConsumer(call.getLogName(),
+        ReadOptions.fromCheckpoint(arguments.requireName("name")), arguments.findText("instance").orElse(""),
+        recordMemory.createReadMemory(call.getExchange()))) {
+      if (isLeaving) {
+        writeState(call.startLines(), "", List.of());
+        return;
+      }
+      RecordBatch batch = consumer.poll(POLL_TIMEOUT);
+      JsonResponse response = lines.start();
+      long endOffset = batch.isEmpty() ? Long.MAX_VALUE
+          : lines.writeRecords(isPartitioned ? OptionalInt.of(consumer.getPartition()) : OptionalInt.empty(), batch,
+              consumer.getPositionToken());
+      List<Integer> shards = consumer.listShards();
+      writeState(response, consumer.suspend(endOffset), shards);
+    }
+  }
+
+  private static void writeState(JsonResponse lines, String instance, List<Integer> shards) {
+    lines.writeLine(generator -> {
+      generator.writeStartObject().writeStringProperty("instance", instance).writeArrayPropertyStart("shards");
+      shards.forEach(generator::writeNumber);
+      generator.writeEndArray().writeEndObject();
+    });
+  }
+}

@@ -1,0 +1,134 @@
+package io.tidemark.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import tools.jackson.databind.JsonNode;
+
+class FiltersAndShardsTest {
+  @RegisterExtension
+  static final SharedNode NODE = new SharedNode();
+
+  private static final int RECORD_COUNT = 100;
+
+  private final ApiClient api = NODE.getApi();
+  private final String logPath = "logs/" + NODE.createLog();
+
+  /** Polls as docs/http.md describes. */
+  private final class Instance {
+    String state = "";
+    List<Integer> shards = List.of();
+
+    List<Long> pollOffsets(String fields) {
+      List<JsonNode> lines = api.send("POST", logPath + "/consumers/indexer/join",
+          "{'instance':'" + state + "'" + fields + "}").assertSuccess().getLines();
+      state = lines.getLast().get("instance").asString();
+      shards = lines.getLast().get("shards").valueStream().map(JsonNode::asInt).toList();
+      return lines.subList(0, lines.size() - 1).stream().map(line -> line.get("offset").asLong()).toList();
+    }
+  }
+
+  @Test
+  void advancesTheCheckpointOfAConsumerWithoutMatches() {
+    appendRecords();
+    api.send("POST", logPath + "/consumers", "{'name':'exporter','from':0,'key':'absent'}").assertSuccess();
+
+    List<JsonNode> lines = api.get(logPath + "/records?consumer=exporter&progress").assertSuccess().getLines();
+    assertThat(lines).noneMatch(line -> line.has("offset"));
+    api.send("POST", logPath + "/consumers/exporter/checkpoint", "{'offset':" + lines.getLast().get("next_offset")
+        + ",'position_token':" + lines.getLast().get("position_token") + "}").assertSuccess();
+
+    assertThat(listCheckpoints()).containsExactly((long) RECORD_COUNT);
+  }
+
+  @Test
+  void reportsNoProgressBeyondTheLimit() {
+    appendRecords();
+
+    List<JsonNode> lines = api.get(logPath + "/records?key=key-3&limit=2&progress").assertSuccess().getLines();
+
+    assertThat(lines).filteredOn(line -> line.has("offset")).extracting(line -> line.get("offset").asInt())
+        .containsExactly(3, 13);
+    assertThat(lines.getLast().get("next_offset").asInt()).isBetween(14, 23);
+  }
+
+  @Test
+  void namesTheMalformedPartOfAFilter() {
+    assertThat(api.get(logPath + "/records?shard=4/4").assertFailure(400, "INVALID_ARGUMENT").toString())
+        .contains("of 4 is invalid");
+    assertThat(api.get(logPath + "/records?header=type").assertFailure(400, "INVALID_ARGUMENT").toString())
+        .contains("NAME=VALUE");
+  }
+
+  @Test
+  void acceptsTheNamesOfAShardedConsumerAndOfItsShards() {
+    appendRecords();
+    api.send("POST", logPath + "/consumers", "{'name':'indexer','from':0,'shards':2}").assertSuccess();
+    api.sendWithToken("POST", logPath + "/consumers/indexer:1/checkpoint", "{'offset':7}").assertSuccess();
+    assertThat(listCheckpoints()).containsExactly(0L, 7L);
+    api.send("POST", logPath + "/consumers/indexer/rewind", "{'offset':3}").assertSuccess();
+    assertThat(listCheckpoints()).containsExactly(0L, 3L);
+
+    api.send("POST", logPath + "/consumers/indexer/evict", "{'dry_run':true}").assertSuccess();
+    api.sendWithToken("POST", logPath + "/consumers/indexer/evict", "{'reason':'test'}").assertSuccess();
+    assertThat(api.get(logPath + "/consumers").getJson().findValuesAsString("state"))
+        .containsExactly("evicted", "evicted");
+    api.sendWithToken("DELETE", logPath + "/consumers/indexer", "").assertSuccess();
+    assertThat(listCheckpoints()).isEmpty();
+  }
+
+  @Test
+  @Tag("long")
+  void sharesShardsBetweenInstancesAndRepeatsALostResponse() {
+    api.send("POST", logPath + "/consumers", "{'name':'indexer','from':0,'shards':4}").assertSuccess();
+    api.send("POST", logPath + "/consumers/indexer/join", "{'instance':'x'}").assertFailure(400, "INVALID_ARGUMENT");
+    Instance first = new Instance();
+    Instance second = new Instance();
+    waitUntil(() -> first.pollOffsets("").isEmpty() && second.pollOffsets("").isEmpty() && first.shards.size() == 2
+        && second.shards.size() == 2);
+    assertThat(first.shards).doesNotContainAnyElementsOf(second.shards);
+    appendRecords();
+
+    String previousState = first.state;
+    List<Long> lostOffsets = first.pollOffsets(",'limit':5");
+    first.state = previousState;
+    List<Long> offsets = new ArrayList<>(first.pollOffsets(",'limit':5"));
+    assertThat(offsets).hasSize(5).isEqualTo(lostOffsets);
+    offsets.addAll(second.pollOffsets(",'limit':7"));
+    second.pollOffsets(",'leave':true");
+    waitUntil(() -> {
+      offsets.addAll(first.pollOffsets(",'limit':30"));
+      return listCheckpoints().stream().allMatch(offset -> offset == RECORD_COUNT);
+    });
+
+    assertThat(offsets).containsExactlyInAnyOrderElementsOf(LongStream.range(0, RECORD_COUNT).boxed().toList());
+  }
+
+  private void appendRecords() {
+    api.send("POST", logPath + "/records", IntStream.range(0, RECORD_COUNT)
+        .mapToObj(index -> "{'key':'key-" + index % 10 + "'}").collect(Collectors.joining(",", "[", "]")))
+        .assertSuccess();
+  }
+
+  private List<Long> listCheckpoints() {
+    return api.get(logPath + "/consumers").getJson().valueStream()
+        .map(consumer -> consumer.get("checkpoint_offset").asLong()).toList();
+  }
+
+  /** Each evaluation of {@code condition} is a blocking poll. */
+  private static void waitUntil(BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(60));
+    }
+  }
+}
