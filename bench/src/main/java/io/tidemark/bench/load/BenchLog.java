@@ -1,6 +1,7 @@
 package io.tidemark.bench.load;
 
 import io.tidemark.bench.group.ProcessGroup;
+import io.tidemark.bench.verify.FilterVerifier;
 import io.tidemark.bench.verify.LogVerifier;
 import io.tidemark.bench.verify.RetentionVerifier;
 import io.tidemark.client.TidemarkAdmin;
@@ -9,7 +10,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** A log of the run, with its verifiers. */
-record BenchLog(String name, LogVerifier history, RetentionVerifier retention) {
+record BenchLog(String name, LogVerifier history, RetentionVerifier retention, FilterVerifier filters) {
   private record Offsets(long acknowledgedEnd, long readEnd, long floor) {}
 
   /** Gives the verifiers of each process the ends and the floors that the other processes have observed. */

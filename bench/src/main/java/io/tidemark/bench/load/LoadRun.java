@@ -2,6 +2,7 @@ package io.tidemark.bench.load;
 
 import io.tidemark.bench.group.ClockOffset;
 import io.tidemark.bench.group.ProcessGroup;
+import io.tidemark.bench.verify.FilterVerifier;
 import io.tidemark.bench.verify.HistoryComparison;
 import io.tidemark.bench.verify.Violations;
 import io.tidemark.bench.workload.WeightedSampler;
@@ -36,7 +37,7 @@ public final class LoadRun implements AutoCloseable {
   private final RetentionDriver retention;
   private final List<Pacer> pacers = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
-  private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<LogTask> subscriptions = new ArrayList<>();
   private final TaskGroup pacerTasks;
   private final TaskGroup readerTasks;
   private final TaskGroup retentionTasks;
@@ -209,11 +210,13 @@ public final class LoadRun implements AutoCloseable {
           continue;
         }
         // A group's name is free text, and the reader's number keeps the cleaned names distinct.
-        String consumerName = "reader" + readerIndex + "-" + group.name().replaceAll("\\W", "-");
-        Reader reader = new Reader(context, group, consumerName, racks.get(readerIndex % racks.size()));
+        String consumerName = "reader" + (group.shardCount() > 0 ? readerIndex - index : readerIndex) + "-"
+            + group.name().replaceAll("\\W", "-");
+        Reader reader = new Reader(context, group, index, consumerName, racks.get(readerIndex % racks.size()));
         readers.add(reader);
         WeightedSampler.drawDistinctIndexes(logWeights, logCount, random).forEach(logIndex -> subscriptions
-            .add(new Subscription(context, reader, context.logs.get(logIndex), random.nextDouble())));
+            .add(group.shardCount() > 0 ? new ShardInstance(context, reader, context.logs.get(logIndex))
+                : new Subscription(context, reader, context.logs.get(logIndex), random.nextDouble())));
       }
     }
   }
@@ -237,7 +240,14 @@ public final class LoadRun implements AutoCloseable {
   /** Returns the number of acknowledged records that no process has read. */
   private long checkHistories() throws IOException, InterruptedException {
     HistoryComparison.Outcome outcome = HistoryComparison.checkHistories(context.group,
-        context.logs.stream().map(BenchLog::history).toList(), context.workload.producers().count());
+        context.logs.stream().map(BenchLog::history).toList(), context.workload.producers().count(),
+        !context.workload.readerGroups().stream().allMatch(Workload.ReaderGroup::isFiltered));
+    // A record without an acknowledgement may have been read, and already keeps the run from being verified.
+    if (context.workload.hasFilters() && context.group
+        .exchangeValues("unacknowledged", context.appends.getUnacknowledgedCount(), Long.class).stream()
+        .allMatch(count -> count == 0)) {
+      FilterVerifier.checkReads(context.group, context.logs.stream().map(BenchLog::filters).toList());
+    }
     if (outcome.uncheckedCount() > 0 && context.assignment.isCoordinator()) {
       recordFailure(outcome.uncheckedCount() + " further offsets lack matching acknowledgements and reads");
     }

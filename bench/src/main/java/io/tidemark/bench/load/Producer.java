@@ -1,12 +1,18 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.bench.verify.FilterVerifier;
 import io.tidemark.bench.verify.LogVerifier;
 import io.tidemark.bench.verify.RecordLayout;
+import io.tidemark.client.AppendCondition;
 import io.tidemark.client.AppendSession;
+import io.tidemark.client.NewRecord;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +23,7 @@ final class Producer {
   private final RunContext context;
   private final int producerIndex;
   private final TidemarkClient client;
+  private final boolean notesKeys;
   private final int[] nextSequences;
   /** Null while the session is being reopened after a failure. */
   private final AtomicReferenceArray<@Nullable AppendSession> sessions;
@@ -25,6 +32,7 @@ final class Producer {
     this.context = context;
     this.producerIndex = producerIndex;
     client = context.createClient("");
+    notesKeys = context.workload.hasFilters();
     nextSequences = new int[context.logs.size()];
     sessions = new AtomicReferenceArray<>(context.logs.size());
   }
@@ -43,14 +51,22 @@ final class Producer {
       context.appends.recordFailure();
       return;
     }
-    LogVerifier history = context.logs.get(logIndex).history();
+    BenchLog log = context.logs.get(logIndex);
+    LogVerifier history = log.history();
     long recordId = RecordLayout.createRecordId(producerIndex, nextSequences[logIndex]++);
+    if (context.workload.keyConditions()) {
+      ByteBuffer.wrap(key).putLong(recordId);
+    }
     RecordLayout.writeHeader(key, value, history.getLogTag(), recordId, intendedNanos);
+    long keyHash = notesKeys ? FilterVerifier.hashKey(key, key.length) : 0;
     try {
-      session.append(key, value).whenComplete((offset, error) -> {
+      submitRecord(session, key, value, history).whenComplete((offset, error) -> {
         if (error == null) {
           long nowNanos = context.clock.getNanos();
           history.checkAcknowledgement(offset, recordId);
+          if (notesKeys) {
+            log.filters().noteAcknowledgement(offset, keyHash);
+          }
           context.appends.recordAcknowledgement(logIndex, intendedNanos, nowNanos);
         } else {
           handleFailure(logIndex, session, error);
@@ -59,6 +75,13 @@ final class Producer {
     } catch (CancellationException _) {
       context.appends.recordFailure();
     }
+  }
+
+  private CompletableFuture<Long> submitRecord(AppendSession session, byte[] key, byte[] value, LogVerifier history) {
+    return context.workload.keyConditions()
+        ? session.appendAll(List.of(NewRecord.of(key, value)),
+            AppendCondition.ifKeyUnchangedSince(history.getAcknowledgedEndOffset()))
+        : session.append(key, value);
   }
 
   /** The name fences the failed session, so none of its records can follow a record of the new one. */

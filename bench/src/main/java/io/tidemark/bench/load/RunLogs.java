@@ -1,5 +1,6 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.bench.verify.FilterVerifier;
 import io.tidemark.bench.verify.LogVerifier;
 import io.tidemark.bench.verify.RetentionVerifier;
 import io.tidemark.client.TidemarkAdmin;
@@ -7,6 +8,7 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
@@ -16,8 +18,10 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.random.RandomGenerator;
 import tools.jackson.databind.node.ObjectNode;
@@ -59,7 +63,8 @@ final class RunLogs {
       LogVerifier history = new LogVerifier(name, random.nextInt(), context.violations);
       context.logs.add(new BenchLog(name, history,
           new RetentionVerifier(history,
-              isCoordinator && settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED)));
+              isCoordinator && settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED),
+          new FilterVerifier(history)));
     }
     if (isCoordinator) {
       createLogs();
@@ -125,7 +130,8 @@ final class RunLogs {
   private void deleteLog(String name) {
     ignoreIfRemoved(() -> {
       admin.listConsumers(name)
-          .forEach(consumer -> ignoreIfRemoved(() -> admin.unregisterConsumer(name, consumer.name())));
+          .stream().map(consumer -> ShardNames.getConsumerName(consumer.name())).distinct()
+          .forEach(consumerName -> ignoreIfRemoved(() -> admin.unregisterConsumer(name, consumerName)));
       // A partitioned log is deleted once its last partition has no consumers.
       if (!context.workload.partitioned() || name.equals(context.logs.getLast().name())) {
         admin.deleteLog(Partitions.getLogName(name));
@@ -148,13 +154,17 @@ final class RunLogs {
     if (deleted) {
       throw TidemarkException.of(ErrorCode.CLOSED, "the run was cancelled");
     }
+    Map<String, String> settings = new TreeMap<>(context.options.logSettings());
+    if (context.workload.keyConditions()) {
+      settings.put("key-conditions", "true");
+    }
     if (context.workload.partitioned()) {
-      admin.createPartitionedLog(Partitions.getLogName(names.getFirst()), names.size(), context.options.logSettings());
+      admin.createPartitionedLog(Partitions.getLogName(names.getFirst()), names.size(), settings);
       createdNames.addAll(names);
       return;
     }
     try {
-      admin.createLogs(names, context.options.logSettings());
+      admin.createLogs(names, settings);
       createdNames.addAll(names);
     } catch (TidemarkException e) {
       Set<String> requestedNames = Set.copyOf(names);

@@ -1,5 +1,6 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.bench.verify.FilterVerifier;
 import io.tidemark.bench.verify.ReadVerifier;
 import io.tidemark.bench.verify.Violation;
 import io.tidemark.bench.workload.Workload;
@@ -10,17 +11,13 @@ import io.tidemark.client.MissingRangeException;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkException;
-import io.tidemark.protocol.ErrorCode;
-import java.time.Duration;
+import io.tidemark.protocol.model.RecordFilter;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** One reader's position in one log: it opens the read, polls, checkpoints and recovers. One thread runs it. */
-final class Subscription {
-  private static final Duration POLL_TIMEOUT = Duration.ofMillis(200);
-  private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-
+final class Subscription implements LogTask {
   private final RunContext context;
   private final Reader reader;
   private final BenchLog log;
@@ -44,18 +41,20 @@ final class Subscription {
   }
 
   /** Opens the read now if it starts with the run, so that it misses no record. */
-  void prepare() {
+  @Override
+  public void prepare() {
     if (reader.group.startNanos() == 0) {
       open();
     }
   }
 
-  boolean isFinished() {
+  @Override
+  public boolean isFinished() {
     return finished;
   }
 
-  /** Reads until the appends are done and every acknowledged record has been passed. */
-  void readRecords(BooleanSupplier appendsDone) throws InterruptedException {
+  @Override
+  public void readRecords(BooleanSupplier appendsDone) throws InterruptedException {
     context.clock.waitUntil(reader.group.startNanos());
     try {
       while (verifier == null || !appendsDone.getAsBoolean()
@@ -65,7 +64,7 @@ final class Subscription {
         } catch (TidemarkException e) {
           context.recordClientError(e);
           close();
-          Thread.sleep(RETRY_DELAY);
+          Thread.sleep(Reader.RETRY_DELAY);
         }
       }
       finished = true;
@@ -92,8 +91,7 @@ final class Subscription {
     long readOffset = verifier == null ? 0 : verifier.getNextOffset();
     if (registered) {
       if (!reader.group.evictable() || !log.isEvicted(reader.client.getAdmin(), reader.consumerName)) {
-        log.history().report(Violation.READER_EVICTED, readOffset, reader.consumerName + " got " + error.getMessage());
-        throw new IllegalStateException("consumer " + reader.consumerName + " cannot continue", error);
+        throw reader.reportEviction(log, readOffset, error);
       }
       log.retention().noteEviction(reader.consumerName);
       reader.evictionCount.increment();
@@ -105,7 +103,7 @@ final class Subscription {
     }
     snapshots.restoreSnapshot(readOffset, error).ifPresent(snapshot -> {
       reader.evictionCount.add(reader.group.isRegistered() ? 0 : 1);
-      verifier = new ReadVerifier(log.history(), snapshot.offset());
+      verifier = createVerifier(snapshot.offset());
     });
   }
 
@@ -121,11 +119,13 @@ final class Subscription {
     if (catchUp == null && isColdReader()) {
       catchUp = context.catchUps.startCatchUp(reader.consumerName, Objects.requireNonNull(verifier).getNextOffset());
     }
-    RecordBatch batch = consumer != null ? consumer.poll(POLL_TIMEOUT)
-        : Objects.requireNonNull(logReader).poll(POLL_TIMEOUT);
+    RecordBatch batch = consumer != null ? consumer.poll(Reader.POLL_TIMEOUT)
+        : Objects.requireNonNull(logReader).poll(Reader.POLL_TIMEOUT);
     long nowNanos = context.clock.getNanos();
-    if (!batch.isEmpty()) {
-      reader.processBatch(batch, Objects.requireNonNull(verifier), nowNanos);
+    ReadVerifier current = Objects.requireNonNull(verifier);
+    if (batch.nextOffset() > batch.firstOffset()) {
+      reader.processBatch(batch, _ -> current, nowNanos);
+      current.finishBatch(batch.nextOffset());
     }
     if (catchUp != null) {
       catchUp.recordProgress(batch.nextOffset());
@@ -135,13 +135,7 @@ final class Subscription {
       nextCheckpointNanos += ((nowNanos - nextCheckpointNanos) / intervalNanos + 1) * intervalNanos;
       checkpointOffset = batch.nextOffset();
       log.retention().noteCheckpoint(reader.consumerName, checkpointOffset);
-      consumer.checkpointAsync(checkpointOffset).whenComplete((_, error) -> {
-        if (error == null) {
-          reader.checkpointCount.increment();
-        } else {
-          context.recordClientError(error);
-        }
-      });
+      reader.countCheckpoint(consumer.checkpointAsync(checkpointOffset));
     }
   }
 
@@ -161,13 +155,14 @@ final class Subscription {
             reader.consumerName + " resumes here, but has only read to " + verifier.getNextOffset());
       }
       log.retention().noteCheckpoint(reader.consumerName, checkpointOffset);
-      verifier = new ReadVerifier(log.history(), checkpointOffset);
+      verifier = createVerifier(checkpointOffset);
     } else if (verifier == null) {
       logReader = reader.client.openReader(log.name(),
-          (fromFloor ? ReadOptions.fromFloor() : ReadOptions.fromEnd()).follow(true));
-      verifier = new ReadVerifier(log.history(), logReader.getNextOffset());
+          (fromFloor ? ReadOptions.fromFloor() : ReadOptions.fromEnd()).follow(true).filter(createFilter()));
+      verifier = createVerifier(logReader.getNextOffset());
     } else {
-      logReader = reader.client.openReader(log.name(), ReadOptions.fromOffset(verifier.getNextOffset()).follow(true));
+      logReader = reader.client.openReader(log.name(),
+          ReadOptions.fromOffset(verifier.getNextOffset()).follow(true).filter(createFilter()));
     }
   }
 
@@ -182,15 +177,19 @@ final class Subscription {
     if (reader.group.evictable()) {
       log.retention().noteEvictable(name);
     }
-    try {
-      reader.client.getAdmin().registerConsumer(log.name(), registration.withEvictable(reader.group.evictable()));
-    } catch (TidemarkException e) {
-      // The name is unique, so it exists only if an earlier attempt with an unknown outcome succeeded.
-      if (e.getCode() != ErrorCode.CONSUMER_EXISTS) {
-        throw e;
-      }
-    }
+    reader.registerConsumer(log, registration.withEvictable(reader.group.evictable()).withFilter(createFilter()));
     registered = true;
+  }
+
+  private RecordFilter createFilter() {
+    int shardCount = reader.group.filterShardCount();
+    return shardCount == 0 ? RecordFilter.ALL : RecordFilter.ALL.withShard(reader.index % shardCount, shardCount);
+  }
+
+  private ReadVerifier createVerifier(long startOffset) {
+    int shardCount = reader.group.filterShardCount();
+    return shardCount == 0 ? new ReadVerifier(log.history(), startOffset)
+        : log.filters().startRead(new FilterVerifier.Shard("", reader.index % shardCount, shardCount), startOffset);
   }
 
   private void close() {

@@ -42,8 +42,15 @@ public final class HistoryComparison {
   /** Checks the whole history of {@code logs} after the load. Every process of {@code group} must call it. */
   public static Outcome checkHistories(ProcessGroup group, List<LogVerifier> logs, int producerCount)
       throws IOException, InterruptedException {
+    return checkHistories(group, logs, producerCount, true);
+  }
+
+  /** {@code expectsReads} is false if all readers have filters, whose records {@link FilterVerifier} checks. */
+  public static Outcome checkHistories(ProcessGroup group, List<LogVerifier> logs, int producerCount,
+      boolean expectsReads) throws IOException, InterruptedException {
     if (group.getCount() == 1) {
-      return new Outcome(logs.stream().mapToLong(log -> log.checkHistory(producerCount)).sum(), 0);
+      long unreadCount = logs.stream().mapToLong(log -> log.checkHistory(producerCount)).sum();
+      return new Outcome(expectsReads ? unreadCount : 0, 0);
     }
     List<Range> ranges = divideLogs(group, logs);
     List<Digest[]> digestsByProcess = group.exchangeValues("digests",
@@ -56,6 +63,9 @@ public final class HistoryComparison {
       long acknowledgedCount = digests.stream().mapToLong(Digest::acknowledgedCount).sum();
       long acknowledgedSum = digests.stream().mapToLong(Digest::acknowledgedSum).sum();
       List<Digest> reads = digests.stream().filter(digest -> digest.readCount() > 0).toList();
+      if (reads.isEmpty() && !expectsReads) {
+        continue;
+      }
       if (reads.isEmpty()) {
         unreadCount += acknowledgedCount;
         unreadRanges.add(ranges.get(index));
@@ -109,7 +119,7 @@ public final class HistoryComparison {
     long readSum = 0;
     for (long offset = range.startOffset(); offset < range.endOffset(); offset++) {
       long entry = range.log().getEntry(offset);
-      long hash = mixBits(mixBits(offset + 1) + LogVerifier.getRecordId(entry));
+      long hash = hashRecord(offset, LogVerifier.getRecordId(entry));
       if (LogVerifier.isAcknowledged(entry)) {
         acknowledgedCount++;
         acknowledgedSum += hash;
@@ -141,6 +151,10 @@ public final class HistoryComparison {
 
   private static <T> List<T> selectColumn(List<T[]> rows, int index) {
     return rows.stream().map(row -> row[index]).toList();
+  }
+
+  static long hashRecord(long offset, long recordId) {
+    return mixBits(mixBits(offset + 1) + recordId);
   }
 
   /** The finalizer of SplitMix64. A linear checksum would not do, because swapped records could keep their sum. */

@@ -12,6 +12,8 @@ public enum Violation {
   OFFSET_REUSED,
   /** A reader received an offset other than the next one. */
   OFFSET_GAP,
+  /** A filtered read returned other records than those that match. */
+  FILTER_MISMATCH,
   /** A record precedes one that its producer submitted earlier. */
   PRODUCER_ORDER,
   /** One record is at two offsets. */

@@ -17,11 +17,12 @@ import java.util.stream.Stream;
  * @param diskCapacityBytes the capacity of each node of a local cluster, if the file sets it
  * @param snapshots absent if the file does not set it
  * @param partitioned whether {@code logs} are the partitions of one log, which the keys select
+ * @param keyConditions whether each record has a new key, and the condition that it is unchanged
  */
 public record Workload(long seed, long durationNanos, long warmupNanos, PayloadKind payload, Compression compression,
     Population logs, Population producers, Population keys, List<RateStep> rateSteps, List<RecordSize> recordSizes,
     List<ReaderGroup> readerGroups, Optional<Long> diskCapacityBytes, Optional<Snapshots> snapshots,
-    List<Fault> faults, boolean partitioned) {
+    List<Fault> faults, boolean partitioned, boolean keyConditions) {
   /** The content of record values. */
   public enum PayloadKind {
     RANDOM, JSON
@@ -71,9 +72,16 @@ public record Workload(long seed, long durationNanos, long warmupNanos, PayloadK
    * @param maxRecordsPerSecond the limit of each reader, or 0 for none
    * @param logsPerReader 0 for all logs
    * @param evictable whether the log may evict the registered readers
+   * @param filterShardCount N if each reader has a filter for one of N key shards, otherwise 0
+   * @param shardCount the number of shards if the readers are the instances of one consumer, otherwise 0
    */
   public record ReaderGroup(String name, int count, long startNanos, StartPosition from, long checkpointIntervalNanos,
-      List<Pause> pauses, double maxRecordsPerSecond, int logsPerReader, boolean evictable) {
+      List<Pause> pauses, double maxRecordsPerSecond, int logsPerReader, boolean evictable, int filterShardCount,
+      int shardCount) {
+    public boolean isFiltered() {
+      return filterShardCount > 0 || shardCount > 0;
+    }
+
     public boolean isRegistered() {
       return checkpointIntervalNanos > 0;
     }
@@ -97,11 +105,15 @@ public record Workload(long seed, long durationNanos, long warmupNanos, PayloadK
   public Workload withDefaultSnapshots() {
     return new Workload(seed, durationNanos, warmupNanos, payload, compression, logs, producers, keys, rateSteps,
         recordSizes, readerGroups, diskCapacityBytes, snapshots.or(() -> Optional.of(Snapshots.DEFAULTS)), faults,
-        partitioned);
+        partitioned, keyConditions);
   }
 
   public boolean hasFault(Fault.Kind kind) {
     return faults.stream().anyMatch(fault -> fault.kind() == kind);
+  }
+
+  public boolean hasFilters() {
+    return readerGroups.stream().anyMatch(ReaderGroup::isFiltered);
   }
 
   public int countReaders() {

@@ -12,6 +12,7 @@ import io.tidemark.bench.workload.Workload.StartPosition;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.protocol.record.Compression;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -69,7 +70,7 @@ public final class WorkloadParser {
         parseRateSteps(root), parseRecordSizes(root), parseReaderGroups(root),
         Optional.of(disk.getLong("capacity_bytes", 0, 1 << 20, 1L << 50)).filter(bytes -> bytes > 0),
         root.has("snapshots") ? Optional.of(parseSnapshots(root.getObject("snapshots"))) : Optional.empty(),
-        root.getList("faults", WorkloadParser::parseFault), partitionCount > 0);
+        root.getList("faults", WorkloadParser::parseFault), partitionCount > 0, root.getBoolean("key_conditions"));
     root.findUnreadPaths().forEach(path -> warnings.accept("the workload field " + Names.quote(path) + " is ignored"));
     workload.faults().stream().filter(fault -> fault.startNanos() >= durationNanos).forEach(fault -> warnings
         .accept("the fault with at_s=" + fault.startNanos() / 1e9 + " is ignored: duration_s=" + durationNanos / 1e9));
@@ -132,16 +133,29 @@ public final class WorkloadParser {
       ReaderGroup parsed =
           new ReaderGroup(name, group.getInt("count", 0, 0, MAX_CLIENTS), group.getNanos("start_at_s", 0, 0),
               group.getEnum("from", StartPosition.LATEST),
-              Math.round(group.getNumber("checkpoint_interval_ms", 0, 0, 86_400_000) * 1e6),
+              Math.round(
+                  group.getNumber("checkpoint_interval_ms", group.has("shard_count") ? 1000 : 0, 0, 86_400_000) * 1e6),
               group.getList("pause", WorkloadParser::parsePause), group.getNumber("max_records_per_s", 0, 0, MAX_RATE),
-              group.getInt("logs_per_reader", 0, 0, MAX_LOGS), group.getBoolean("evictable"));
-      if (parsed.evictable() && !parsed.isRegistered()) {
-        throw group.createException("checkpoint_interval_ms", "positive if evictable is true");
+              group.getInt("logs_per_reader", 0, 0, MAX_LOGS), group.getBoolean("evictable"),
+              parseFilterShardCount(group),
+              group.getInt("shard_count", 0, 1, RecordFilter.MAX_SHARD_COUNT));
+      if ((parsed.evictable() || parsed.shardCount() > 0) && !parsed.isRegistered()) {
+        throw group.createException("checkpoint_interval_ms", "positive if evictable is true or shard_count is set");
+      }
+      if (parsed.shardCount() > 0
+          && (parsed.evictable() || parsed.filterShardCount() > 0 || parsed.logsPerReader() > 0)) {
+        throw group.createException("shard_count", "absent with evictable, match_fraction or logs_per_reader");
       }
       return parsed;
     });
-    return groups.isEmpty() ? List.of(new ReaderGroup("readers", 3, 0, StartPosition.LATEST, 0, List.of(), 0, 0, false))
+    return groups.isEmpty()
+        ? List.of(new ReaderGroup("readers", 3, 0, StartPosition.LATEST, 0, List.of(), 0, 0, false, 0, 0))
         : groups;
+  }
+
+  private static int parseFilterShardCount(JsonFields group) {
+    int count = (int) Math.round(1 / group.getNumber("match_fraction", 1, 1.0 / RecordFilter.MAX_SHARD_COUNT, 1));
+    return count == 1 ? 0 : count;
   }
 
   private static Pause parsePause(JsonFields pause) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.bench.group.InMemoryGroup;
+import io.tidemark.bench.verify.FilterVerifier;
 import io.tidemark.bench.verify.LogVerifier;
 import io.tidemark.bench.verify.RetentionVerifier;
 import io.tidemark.bench.verify.Violation;
@@ -131,7 +132,8 @@ class ProcessMergeTest {
 
   private BenchLog createLog(boolean publishesSnapshots) {
     LogVerifier history = new LogVerifier("events", 1, violations);
-    return new BenchLog("events", history, new RetentionVerifier(history, publishesSnapshots));
+    return new BenchLog("events", history, new RetentionVerifier(history, publishesSnapshots),
+        new FilterVerifier(history));
   }
 
   private static List<Assignment> assignRoles(Role... roles) throws Exception {

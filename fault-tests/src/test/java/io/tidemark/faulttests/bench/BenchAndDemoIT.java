@@ -42,6 +42,20 @@ class BenchAndDemoIT {
   }
 
   @Test
+  void benchVerifiesConditionsFiltersAndShards() throws Exception {
+    Path workload = Files.writeString(directory.resolve("workload.json"), """
+        {"duration_s": 8, "rate": 1000, "key_conditions": true, "producers": {"count": 4},
+         "readers": [{"name": "filtered", "count": 3, "match_fraction": 0.25, "checkpoint_interval_ms": 200},
+                     {"name": "sharded", "count": 3, "shard_count": 8}],
+         "faults": [{"at_s": 4, "kind": "kill", "target": "leader", "for_s": 1}]}""");
+
+    JsonNode result = runCommand("bench", "--workload", workload.toString()).getLast();
+
+    assertThat(result.path("result").asString()).isEqualTo("verified");
+    assertThat(result.at("/reader_groups/filtered/received_per_record_byte").asDouble()).isBetween(1.0, 1.5);
+  }
+
+  @Test
   void demoConfirmsEveryGuarantee() throws Exception {
     List<JsonNode> events = runCommand("demo");
 
