@@ -72,6 +72,10 @@ public sealed interface Event {
   record FilteredRead(Interval time, String key, long firstOffset, long endOffset,
       List<Long> digests) implements Event {}
 
+  /** The records that the shard {@code consumer} has received since its last such event, up to {@code endOffset}. */
+  record ShardRead(Interval time, String consumer, long epoch, long endOffset, List<Long> offsets,
+      List<Long> digests) implements Event {}
+
   /** After the load stopped, a node served everything from its floor to its end. */
   record FinalRead(Interval time, int nodeId, long endOffset) implements Event {}
 

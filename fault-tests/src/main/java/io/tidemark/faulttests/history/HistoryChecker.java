@@ -18,6 +18,7 @@ public final class HistoryChecker {
     new SessionChecks(history, observed, report).checkAll();
     new ConditionChecks(history, observed, report).checkAll();
     new ConsumerChecks(history, observed, report).checkAll();
+    new ShardChecks(history, observed, report).checkAll();
     new SnapshotChecks(history, observed, report).checkAll();
     new DecisionChecks(history, observed, report).checkAll();
     new AvailabilityChecks(history, report).checkAll();

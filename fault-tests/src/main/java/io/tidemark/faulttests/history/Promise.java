@@ -22,6 +22,8 @@ public enum Promise {
   CONDITIONS_HOLD,
   /** A filtered read returns exactly the matching records of its range. */
   FILTERS_ARE_EXACT,
+  /** The shards of a consumer together receive every record, and each holder receives its own in order. */
+  SHARDS_ARE_COMPLETE,
   /** Nothing at or above the checkpoint of a registered consumer is cut. */
   CHECKPOINT_HOLDS_FLOOR,
   /** An acknowledged checkpoint is kept, and a replaced instance cannot move it. */

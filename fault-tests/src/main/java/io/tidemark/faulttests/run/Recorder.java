@@ -8,6 +8,7 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.faulttests.history.Event;
 import io.tidemark.faulttests.history.HistoryWriter;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.ShardNames;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -47,6 +48,8 @@ final class Recorder {
 
   /** Creates the log and its consumers, and starts the load. The cluster has to stay available until this returns. */
   void startLoad(boolean recreatesLog) {
+    // Conditions and shards need format 3, as does the recreation. Even seeds cover a log that uses neither.
+    boolean usesKeys = recreatesLog && workload.seed() % 2 != 0;
     int nodeCount;
     try (TidemarkClient client =
         workload.connectClient(ClientOptions.builder().requestTimeout(workload.finalTimeout()))) {
@@ -57,7 +60,10 @@ final class Recorder {
           workload.logName(), replicas.getNodeIds(), Workload.REQUIRED_KIND));
       if (recreatesLog) {
         history.writeEvent(new Event.Recreation(history.measureInstant(), firstOffset));
+      }
+      if (usesKeys) {
         client.getAdmin().updateSettings(workload.logName(), Map.of("key-conditions", "true"));
+        registerShards(client, firstOffset);
       }
       for (String name : CHECKPOINT_GAPS_MILLIS.keySet()) {
         long start = history.getTimeMicros();
@@ -86,11 +92,21 @@ final class Recorder {
     workers.put("rewound", new RewoundConsumer());
     workers.put("restoring", new RestoringConsumer(replicas));
     workers.put("operator", operator);
-    // Conditions need format 3, as does the recreation.
-    for (int index = 0; recreatesLog && index < 2; index++) {
+    for (int index = 0; usesKeys && index < 2; index++) {
       workers.put("conditional" + index, new ConditionalProducer());
+      workers.put("shards" + index, new ShardInstance());
     }
     addWorkers(workers);
+  }
+
+  private void registerShards(TidemarkClient client, long firstOffset) {
+    long start = history.getTimeMicros();
+    client.getAdmin().registerConsumer(workload.logName(),
+        ConsumerRegistration.fromFloor(ShardInstance.CONSUMER_NAME).withShardCount(ShardInstance.SHARD_COUNT));
+    for (int index = 0; index < ShardInstance.SHARD_COUNT; index++) {
+      history.writeEvent(new Event.Register(history.measureSince(start),
+          ShardNames.formatName(ShardInstance.CONSUMER_NAME, index), firstOffset, false));
+    }
   }
 
   /** Starts workers beside those of {@link #startLoad}. */

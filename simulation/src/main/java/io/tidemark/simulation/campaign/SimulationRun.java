@@ -71,6 +71,9 @@ public final class SimulationRun {
       if (seed % 11 < 4) {
         workload.startConditionalProducers();
       }
+      if (seed % 13 < 3) {
+        workload.startShardInstances();
+      }
       if (seed % 3 == 0) {
         workload.startLateSender(new SeededRandom(~seed));
       }

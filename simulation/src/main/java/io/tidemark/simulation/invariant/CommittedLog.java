@@ -87,6 +87,13 @@ public final class CommittedLog {
     return batchesByOffset.values().stream().flatMap(batch -> decodeRecords(batch).stream()).toList();
   }
 
+  /** Returns the batches that have a record from {@code fromOffset} to {@code toOffset}. */
+  public Collection<ByteBuf> listBatches(long fromOffset, long toOffset) {
+    return fromOffset >= toOffset ? List.of()
+        : batchesByOffset.subMap(Objects.requireNonNullElse(batchesByOffset.floorKey(fromOffset), fromOffset), toOffset)
+            .values();
+  }
+
   /** Returns the retention state of the most advanced replica so far. */
   public RetentionView getRetention() {
     return retentionByCommandIndex.isEmpty()

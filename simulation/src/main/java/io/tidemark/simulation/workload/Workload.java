@@ -72,6 +72,15 @@ public final class Workload {
     reader.scheduleStep(reader::start);
   }
 
+  /** Starts the instances of a sharded consumer. */
+  public void startShardInstances() {
+    var progress = new ShardInstance.Progress();
+    for (int count = 0; count < 3; count++) {
+      Actor instance = new ShardInstance(context, progress);
+      instance.scheduleStep(instance::start);
+    }
+  }
+
   /** Makes some of the users' commands arrive a second time, up to seconds later. */
   public void startLateSender(SeededRandom random) {
     context.cluster().getNetwork().addObserver(new LateSender(context.cluster(), random, () -> stopped)::recordFrame);

@@ -15,10 +15,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConditionalAppendTest extends Scenario {
   private static final long NO_OFFSET = BatchCondition.NO_OFFSET;
@@ -61,6 +63,24 @@ class ConditionalAppendTest extends Scenario {
     assertThat(outcomes.stream().map(cluster::awaitResult))
         .containsExactly("0", "CONDITION_FAILED", "2", "3", "CONDITION_FAILED");
     assertThat(cluster.awaitResult(append(session, 4, 4, "a"))).isEqualTo("4");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void recoversAllRecordsOrNoneAfterAPowerLossDuringTheAppend(int flushedCount) {
+    AsyncSession session = openAsyncSession();
+    List<SimulatedNode> stalled = List.of(nodeA, nodeB, nodeC, nodeD, nodeE).subList(flushedCount, 5);
+    stalled.forEach(SimulatedNode::stallDisk);
+    CompletableFuture<String> outcome =
+        append(session, 0, 0, IntStream.range(0, 200).mapToObj(index -> "key-" + index).toArray(String[]::new));
+    cluster.runFor(Duration.ofMillis(20));
+
+    stalled.forEach(SimulatedNode::losePower);
+    stalled.forEach(SimulatedNode::resumeDisk);
+    losePowerAndRestartAll();
+
+    assertThat(cluster.awaitResult(outcome)).isEqualTo("0");
+    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(200);
   }
 
   @Test

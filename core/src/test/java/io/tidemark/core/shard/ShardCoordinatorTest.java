@@ -1,0 +1,62 @@
+package io.tidemark.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.LogRequest;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ShardCoordinatorTest {
+  private final ShardCoordinator coordinator = new ShardCoordinator();
+  private long term = 1;
+  private long nowMillis;
+  private long sequence;
+
+  @BeforeEach
+  void assignAllShardsToInstance1() {
+    assertThat(renewShards(1, 4)).isEmpty();
+    nowMillis += 2000;
+    assertThat(renewShards(1, 4)).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void movesAShardOnlyAfterItsHolderHasReleasedIt() {
+    assertThat(renewShards(2, 4)).isEmpty();
+    assertThat(renewShards(1, 4, 0, 1, 2, 3)).containsExactly(0, 1);
+    assertThat(renewShards(2, 4)).isEmpty();
+    renewShards(1, 4, 0, 1);
+    assertThat(renewShards(2, 4)).containsExactly(2, 3);
+  }
+
+  @Test
+  void movesTheShardsOfASilentInstanceWhenItsLeaseExpires() {
+    nowMillis += 6000;
+    assertThat(renewShards(2, 4)).isEmpty();
+    nowMillis++;
+    assertThat(renewShards(2, 4)).containsExactly(0, 1, 2, 3);
+    assertThat(renewShards(1, 4, 0, 1, 2, 3)).isEmpty();
+  }
+
+  @Test
+  void letsTheHoldersReportToANewLeaderFirst() {
+    term++;
+    assertThat(renewShards(2, 4)).isEmpty();
+    assertThat(renewShards(1, 4, 2, 3)).containsExactly(2, 3);
+  }
+
+  @Test
+  void ignoresAnInstanceWithAnotherShardCount() {
+    renewShards(2, 8);
+    assertThat(renewShards(1, 4, 0, 1, 2, 3)).containsExactly(0, 1, 2, 3);
+  }
+
+  private List<Integer> renewShards(long instanceId, int shardCount, Integer... heldShards) {
+    var request =
+        new LogRequest.RenewShards(1, "indexer", instanceId, sequence++, shardCount, List.of(heldShards), false);
+    return ((ConsumerResponse.ShardAssignment) coordinator.renewShards(request, term,
+        TimeUnit.MILLISECONDS.toNanos(nowMillis))).shards();
+  }
+}

@@ -1,0 +1,109 @@
+package io.tidemark.simulation.scenario;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.internal.Failures;
+import io.tidemark.client.internal.ShardMembership;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.simulation.invariant.CommittedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class ShardTest extends Scenario {
+  private static final int SHARD_COUNT = 6;
+
+  private final List<ShardMembership> instances = new ArrayList<>();
+
+  @AfterEach
+  void stopRenewals() {
+    instances.forEach(ShardMembership::suspend);
+  }
+
+  @Test
+  void movesTheShardsOfADeadInstanceWithinTenSeconds() {
+    joinInstances(3);
+
+    instances.removeFirst().suspend();
+
+    cluster.runUntil("the takeover", () -> pollInstances().equals(List.of(3, 3)), ofSeconds(10));
+  }
+
+  @Test
+  void neverAssignsAHeldShardWhileLeadersChange() {
+    joinInstances(2);
+    nodeA.losePower();
+    joinInstances(1);
+
+    instances.removeLast().leave();
+
+    runUntil("the return of the shards", () -> pollInstances().equals(List.of(3, 3)));
+  }
+
+  @Test
+  void refusesAnInstanceOfAnEarlierRegistration() {
+    assertThat(commitAndGetOutcome(createRegistration(8))).isEqualTo("OK");
+    assertThat(commitAndGetOutcome(new ConsumerCommand.UnregisterConsumer("indexer"))).isEqualTo("OK");
+    assertThat(commitAndGetOutcome(createRegistration(4))).isEqualTo("OK");
+    losePowerAndRestartAll();
+
+    assertThat(commitAndGetOutcome(createOpenCommand(8))).isEqualTo("CONDITION_FAILED");
+    assertThat(commitAndGetOutcome(createOpenCommand(4))).isEqualTo("OK");
+  }
+
+  @Test
+  void returnsEachMatchFromEveryStartOffset() {
+    producer.appendSegments(2);
+    long endOffset = getCommittedLog().getCommitOffset();
+
+    for (long startOffset = 0; startOffset < endOffset; startOffset++) {
+      var spec = new SubscriptionSpec(startOffset, false, false, 0, "", TIMEOUT);
+      assertThat(IntStream.range(0, 2)
+          .mapToObj(shard -> client.readRecords(log, spec.withFilter(RecordFilter.ALL.withShard(shard, 2))))
+          .flatMap(read -> cluster.awaitResult(read).stream()).map(CommittedLog.StoredRecord::offset).sorted())
+          .containsExactlyElementsOf(LongStream.range(startOffset, endOffset).boxed().toList());
+    }
+  }
+
+  /** Returns once all instances have equal shares. */
+  private void joinInstances(int count) {
+    for (int index = 0; index < count; index++) {
+      instances.add(new ShardMembership(client.getAsyncClient(), log, "indexer", SHARD_COUNT));
+      instances.getLast().join();
+    }
+    runUntil("equal shares", () -> pollInstances().stream().allMatch(size -> size == SHARD_COUNT / instances.size()));
+  }
+
+  /** Returns the number of shards of each instance, and checks that no two hold the same. */
+  private List<Integer> pollInstances() {
+    List<List<Integer>> shards = instances.stream().map(instance -> {
+      List<Integer> assigned = instance.claimAssignment().shards();
+      instance.releaseShardsExcept(assigned);
+      return assigned;
+    }).toList();
+    assertThat(shards.stream().flatMap(List::stream)).doesNotHaveDuplicates();
+    return shards.stream().map(List::size).toList();
+  }
+
+  private String commitAndGetOutcome(Command command) {
+    return cluster.awaitResult(client.getAsyncClient().commitCommand(log, command, TIMEOUT)
+        .handle((_, error) -> error == null ? "OK" : Failures.unwrapFailure(error).code().name()));
+  }
+
+  private static Command createRegistration(int shardCount) {
+    return new ConsumerCommand.RegisterConsumer("indexer", 0, false, "", "", Optional.empty(), RecordFilter.ALL,
+        shardCount);
+  }
+
+  private static Command createOpenCommand(int shardCount) {
+    return new ConsumerCommand.OpenConsumer("indexer:0", Optional.empty(), RecordFilter.ALL.withShard(0, shardCount));
+  }
+}
