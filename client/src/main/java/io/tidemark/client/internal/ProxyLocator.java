@@ -28,6 +28,8 @@ final class ProxyLocator {
   private static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MIN_SEARCH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_SEARCH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
+  /** The searches after a failure that keep the lowest interval. */
+  private static final int FREQUENT_SEARCH_COUNT = 20;
 
   private final ClientContext context;
   private final Set<Runnable> watchers = new LinkedHashSet<>();
@@ -38,6 +40,7 @@ final class ProxyLocator {
   private List<Address> sameHostAddresses = List.of();
   private @Nullable Address selected;
   private long searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
+  private int remainingFrequentSearchCount;
   private boolean searching;
 
   ProxyLocator(ClientContext context, EventLoop loop) {
@@ -77,11 +80,18 @@ final class ProxyLocator {
     return List.copyOf(candidates);
   }
 
-  /** Replaces a proxy whose connection was lost by the next candidate, until a later search finds it again. */
-  void reportConnectionLoss(Address proxy) {
-    if (proxy.equals(selected)) {
+  /**
+   * Makes searches frequent, so that readers return while the proxy still caches their next record. After a connection
+   * loss, the next candidate replaces the proxy until a search finds it again.
+   */
+  void reportFailure(Address proxy, boolean isConnectionLoss) {
+    if (searchTimer.isScheduled() && searchIntervalNanos > MIN_SEARCH_INTERVAL_NANOS) {
+      searchTimer.reschedule(MIN_SEARCH_INTERVAL_NANOS);
+    }
+    searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
+    remainingFrequentSearchCount = FREQUENT_SEARCH_COUNT;
+    if (isConnectionLoss && proxy.equals(selected)) {
       selected = null;
-      searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
       if (!searching) {
         candidates.remove(proxy);
         waitTimer.scheduleIfIdle(SEARCH_WAIT_NANOS);
@@ -138,7 +148,11 @@ final class ProxyLocator {
     selected = proxy;
     searching = false;
     searchTimer.reschedule(searchIntervalNanos);
-    searchIntervalNanos = Math.min(2 * searchIntervalNanos, MAX_SEARCH_INTERVAL_NANOS);
+    if (remainingFrequentSearchCount > 0) {
+      remainingFrequentSearchCount--;
+    } else {
+      searchIntervalNanos = Math.min(2 * searchIntervalNanos, MAX_SEARCH_INTERVAL_NANOS);
+    }
     waitTimer.cancel();
     notifyWatchers();
   }

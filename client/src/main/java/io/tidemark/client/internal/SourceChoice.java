@@ -2,7 +2,9 @@ package io.tidemark.client.internal;
 
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Address;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -17,17 +19,18 @@ final class SourceChoice {
   private static final long MIN_AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MAX_AVOIDANCE_NANOS = TimeUnit.SECONDS.toNanos(32);
 
+  /** The time after a failure for which a proxy is not used. */
+  private record Avoidance(long startNanos, long durationNanos) {}
+
   private final ClientContext context;
   private final SubscriptionSpec spec;
   private final boolean isAutomatic;
   private final Runnable resubscribe;
   private final Runnable watcher = this::checkSource;
+  private final Map<Address, Avoidance> avoidances = new HashMap<>();
   /** The source of the latest attempt, or null for the replicas. */
   private @Nullable Address currentProxy;
   private boolean waiting;
-  private long lastFailureNanos;
-  private long avoidanceNanos;
-  private int failureCount;
 
   /** {@code resubscribe} must end the subscription's current attempt, if any, and start another. */
   SourceChoice(ClientContext context, SubscriptionSpec spec, Runnable resubscribe) {
@@ -71,19 +74,16 @@ final class SourceChoice {
       return false;
     }
     LOGGER.info("Leaving the read proxy at {}: {}", currentProxy, failure.message());
-    long nowNanos = context.loop.getNanoTime();
-    failureCount = failureCount > 0 && nowNanos - lastFailureNanos < 2 * MAX_AVOIDANCE_NANOS ? failureCount + 1 : 1;
-    lastFailureNanos = nowNanos;
     boolean isConnectionLoss = Failures.isConnectionLoss(failure);
-    if (failureCount == 1) {
-      // A lost proxy says nothing about the next candidate.
-      avoidanceNanos = isConnectionLoss ? 0 : MIN_AVOIDANCE_NANOS;
-    } else {
-      avoidanceNanos = Math.min(Math.max(2 * avoidanceNanos, MIN_AVOIDANCE_NANOS), MAX_AVOIDANCE_NANOS);
-    }
-    if (isConnectionLoss) {
-      context.proxies.reportConnectionLoss(currentProxy);
-    }
+    long nowNanos = context.loop.getNanoTime();
+    avoidances.values().removeIf(avoidance -> nowNanos - avoidance.startNanos() >= 2 * MAX_AVOIDANCE_NANOS);
+    Avoidance previous = avoidances.get(currentProxy);
+    // After a first connection loss, the locator's ping decides when to return.
+    long durationNanos = previous != null
+        ? Math.min(Math.max(2 * previous.durationNanos(), MIN_AVOIDANCE_NANOS), MAX_AVOIDANCE_NANOS)
+        : isConnectionLoss ? 0 : MIN_AVOIDANCE_NANOS;
+    avoidances.put(currentProxy, new Avoidance(nowNanos, durationNanos));
+    context.proxies.reportFailure(currentProxy, isConnectionLoss);
     return true;
   }
 
@@ -93,8 +93,11 @@ final class SourceChoice {
   }
 
   private @Nullable Address findUsableProxy() {
-    boolean isAvoiding = failureCount > 0 && context.loop.getNanoTime() - lastFailureNanos < avoidanceNanos;
-    return isAvoiding ? null : context.proxies.getSelectedProxy();
+    Address proxy = context.proxies.getSelectedProxy();
+    Avoidance avoidance = avoidances.get(proxy);
+    return avoidance != null && context.loop.getNanoTime() - avoidance.startNanos() < avoidance.durationNanos()
+        ? null
+        : proxy;
   }
 
   private void checkSource() {

@@ -29,6 +29,9 @@ final class StripedReader {
   private static final Logger LOGGER = LoggerFactory.getLogger(StripedReader.class);
   /** The followers of a log with five voters. */
   private static final int MAX_REPLICA_COUNT = 4;
+  private static final long MIN_WINDOW_BYTES = 8 << 20;
+  /** With large batches, each source still has credit for a few. */
+  private static final long MIN_WINDOW_MESSAGE_COUNT = 32;
   private static final long OPEN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long REOPEN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAINTENANCE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
@@ -67,6 +70,11 @@ final class StripedReader {
   private Map<Address, PeerShare> peerShares = Map.of();
   private long visibleOffset;
   private long lastMessageNanos;
+  /** The bytes delivered since the last {@link #maintainStreams}. */
+  private long intervalBytes;
+  /** The decaying maximum of {@link #intervalBytes}. It limits the credit, since a moved slot's queue is sent twice. */
+  private long recentIntervalBytes;
+  private long minWindowBytes = MIN_WINDOW_BYTES;
   private boolean closed;
 
   /** Takes over {@code first}, which has delivered whole batches of {@code leaderEpochId} up to its agreed offset. */
@@ -140,6 +148,7 @@ final class StripedReader {
         scannedOffset = BatchVerifier.verifyConsecutiveBatches(payload, stream.agreedOffset, false);
       } else {
         BatchVerifier.verifyStripe(payload, records.slotMask(), scannedOffset, records.baseOffsetSum());
+        minWindowBytes = Math.max(minWindowBytes, MIN_WINDOW_MESSAGE_COUNT * payload.readableBytes());
       }
     } catch (MalformedDataException e) {
       LOGGER.warn("Reading the stripe of {} from another source: {}", stream.address, e.getMessage());
@@ -189,6 +198,8 @@ final class StripedReader {
         }
         return;
       }
+      intervalBytes += run.batches().readableBytes();
+      recentIntervalBytes = Math.max(recentIntervalBytes, intervalBytes);
       try {
         owner.deliverRun(run, visibleOffset);
       } finally {
@@ -202,11 +213,12 @@ final class StripedReader {
     if (closed) {
       return;
     }
+    long currentWindowBytes = Math.min(windowBytes, Math.max(minWindowBytes, recentIntervalBytes));
     long missingSlotMask = owner.hasCapacity() ? 1L << Slots.computeSlot(buffer.getNextOffset()) : 0;
     for (StripeStream stream : streams.values()) {
       if (stream.isOpen) {
         stream.assignSlots(scheduler.getSlotMask(stream.address), receivedOffsets, buffer.getNextOffset());
-        stream.grantCredit(windowBytes, missingSlotMask);
+        stream.grantCredit(currentWindowBytes, missingSlotMask);
       }
     }
     if (buffer.getNextOffset() < visibleOffset || context.loop.getNanoTime() - lastMessageNanos < IDLE_TIMEOUT_NANOS) {
@@ -239,6 +251,8 @@ final class StripedReader {
       return;
     }
     failureNanos.values().removeIf(timeNanos -> nowNanos - timeNanos >= REOPEN_DELAY_NANOS);
+    recentIntervalBytes = (recentIntervalBytes + intervalBytes) / 2;
+    intervalBytes = 0;
     selectReplicas();
     peerShares.keySet().stream().filter(this::canOpenStream).toList().forEach(address -> openStream(address, false));
     applyPeerShares();

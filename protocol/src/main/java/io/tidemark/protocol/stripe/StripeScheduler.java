@@ -83,6 +83,8 @@ public final class StripeScheduler<K> {
 
   private final Map<K, Source> sources = new LinkedHashMap<>();
   private double stallTimeoutTicks = MIN_STALL_TIMEOUT_TICKS;
+  /** The lag that all peers share while they catch up, and that moving slots cannot reduce. 0 without peers. */
+  private double medianLagTicks;
   private long tick;
   private long intervalStartTick;
   private long intervalStartOffset;
@@ -202,6 +204,7 @@ public final class StripeScheduler<K> {
       intervalStartTick = tick;
       intervalStartOffset = completeOffset;
       intervalStartFrontierOffset = frontierOffset;
+      medianLagTicks = computeMedianLagTicks();
       reduceSlowestSource();
       sources.values().forEach(this::restorePeerSlot);
     }
@@ -254,11 +257,21 @@ public final class StripeScheduler<K> {
   }
 
   private boolean isLagging(Source source, Source fastest) {
-    return source.lagTicks > LAG_TOLERANCE_FACTOR * fastest.lagTicks + getLagToleranceTicks(source);
+    double referenceTicks = Math.max(fastest.lagTicks, medianLagTicks);
+    return source.lagTicks > LAG_TOLERANCE_FACTOR * referenceTicks + getLagToleranceTicks(source);
+  }
+
+  private double computeMedianLagTicks() {
+    if (sources.values().stream().allMatch(source -> source.isReplica)) {
+      return 0;
+    }
+    double[] lagsTicks = sources.values().stream().filter(source -> source.slotMask != 0)
+        .mapToDouble(source -> source.lagTicks).sorted().toArray();
+    return lagsTicks[(lagsTicks.length - 1) / 2];
   }
 
   private void restorePeerSlot(Source source) {
-    if (!isBackingOff(source) && source.lagTicks < getLagToleranceTicks(source) / 2) {
+    if (!isBackingOff(source) && source.lagTicks < medianLagTicks + getLagToleranceTicks(source) / 2) {
       moveSlots(Long.lowestOneBit(source.share.slotMask() & ~source.slotMask), source);
     }
   }

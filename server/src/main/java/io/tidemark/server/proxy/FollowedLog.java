@@ -17,8 +17,11 @@ import io.tidemark.server.read.Subscription;
 import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -29,14 +32,13 @@ import org.slf4j.LoggerFactory;
 /** One history of a log that a proxy follows, as the source of its readers. */
 final class FollowedLog implements RecordSource {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowedLog.class);
-  /** The staleness above which the readers are sent to the replicas. It outlasts an election and a paused replica. */
-  private static final Duration STALENESS_TIMEOUT = Duration.ofSeconds(3);
-  /** A read that waits this long for a congested replica sends its readers to the replicas themselves. */
+  /** How long readers wait for replicas that answer but send no records. Readers that leave add to their load. */
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
-  /** How old the floor and the evictions may be by which a read behind the end of the log is checked. */
-  private static final long MAX_STATE_AGE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   /** How long a log is followed without readers, for those that poll. */
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** A read of a record that the proxy has yet to receive. */
+  private record PendingRead(long offset, Runnable retry) {}
 
   private final ProxyContext context;
   private final Response.LogLocation location;
@@ -45,9 +47,12 @@ final class FollowedLog implements RecordSource {
   private final ReadStateTracker tracker;
   private final LagMonitor lagMonitor;
   private final FanOut fanOut;
+  private final Queue<PendingRead> pendingReads = new PriorityQueue<>(Comparator.comparingLong(PendingRead::offset));
   private @Nullable UpstreamStream upstream;
   private @Nullable Failure closeReason;
   private long lastUseNanos;
+  /** The end of the log while the callback of {@link #addReadBarrier} runs, and otherwise 0. */
+  private long barrierEndOffset;
 
   FollowedLog(ProxyContext context, Response.LogLocation location, Runnable onClosed) {
     this.context = context;
@@ -64,7 +69,7 @@ final class FollowedLog implements RecordSource {
       }
     });
     fanOut = new FanOut(this, new ReadContext(context.getServerName(), location.name(), loop, guardedExecutor,
-        new CatchUpBudget(0, lastUseNanos), STALENESS_TIMEOUT, READ_TIMEOUT));
+        new CatchUpBudget(0, lastUseNanos), READ_TIMEOUT, READ_TIMEOUT));
   }
 
   Response.LogLocation getLocation() {
@@ -87,7 +92,7 @@ final class FollowedLog implements RecordSource {
       fanOut.openUncheckedSubscription(subscription);
     } else if (isLocal) {
       // Only a barrier updates the floor and the history here, so a local reader needs one too.
-      addReadBarrier(passed -> {
+      addBarrier(Long.MAX_VALUE, passed -> {
         if (passed) {
           fanOut.openSubscription(subscription);
         } else {
@@ -104,7 +109,8 @@ final class FollowedLog implements RecordSource {
     if (fanOut.hasSubscriptions()) {
       lastUseNanos = nowNanos;
     }
-    if (nowNanos - lastUseNanos > LINGER_NANOS || measureStalenessNanos(nowNanos) > STALENESS_TIMEOUT.toNanos()) {
+    if (nowNanos - lastUseNanos > LINGER_NANOS || lagMonitor.detectPartition()
+        || measureStalenessNanos(nowNanos) > READ_TIMEOUT.toNanos()) {
       close(createUnavailableFailure());
     } else {
       if (upstream != null) {
@@ -141,7 +147,7 @@ final class FollowedLog implements RecordSource {
 
   @Override
   public long getVisibleOffset() {
-    return tracker.getReceivedOffset();
+    return Math.max(tracker.getReceivedOffset(), barrierEndOffset);
   }
 
   @Override
@@ -160,9 +166,21 @@ final class FollowedLog implements RecordSource {
     return tracker.isConsistent();
   }
 
+  /** Waits for no record: refused readers would take the bandwidth that the proxy needs to catch up. */
   @Override
   public void addReadBarrier(Consumer<Boolean> onDone) {
-    tracker.addBarrier(Long.MAX_VALUE, passed -> {
+    addBarrier(0, passed -> {
+      barrierEndOffset = passed ? tracker.getState().endOffset() : 0;
+      try {
+        onDone.accept(passed);
+      } finally {
+        barrierEndOffset = 0;
+      }
+    });
+  }
+
+  private void addBarrier(long maxEndOffset, Consumer<Boolean> onDone) {
+    tracker.addBarrier(maxEndOffset, passed -> {
       // Refused readers must not keep a stream alive that is too far behind to serve them.
       if (passed) {
         lastUseNanos = context.getEventLoop().getNanoTime();
@@ -200,12 +218,14 @@ final class FollowedLog implements RecordSource {
 
   @Override
   public boolean isCached(long offset) {
-    return cache.containsOffset(offset);
+    return offset >= tracker.getReceivedOffset() || cache.containsOffset(offset);
   }
 
   @Override
   public void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead) {
-    if (isCached(offset)) {
+    if (offset >= tracker.getReceivedOffset()) {
+      pendingReads.add(new PendingRead(offset, () -> readRecords(offset, maxBytes, onRead)));
+    } else if (isCached(offset)) {
       completeRead(RecordChunk.retainPrefix(cache.getChunksFrom(offset), maxBytes), onRead);
     } else {
       context.cursors().fetchRecords(location, offset, tracker.getReceivedLeaderEpochId(), maxBytes,
@@ -243,6 +263,9 @@ final class FollowedLog implements RecordSource {
     cache.addChunk(chunk);
     lagMonitor.recordProgress();
     fanOut.publishRecords();
+    while (!pendingReads.isEmpty() && pendingReads.element().offset() < chunk.endOffset()) {
+      pendingReads.remove().retry().run();
+    }
     tracker.checkBarriers();
   }
 
@@ -255,7 +278,7 @@ final class FollowedLog implements RecordSource {
       RecordChunk.releaseAll(chunks);
     };
     if (closeReason != null || chunks.isEmpty()
-        || chunks.getLast().endOffset() <= getVisibleOffset() && tracker.getStateAgeNanos() <= MAX_STATE_AGE_NANOS) {
+        || chunks.getLast().endOffset() <= tracker.getReceivedOffset() && tracker.renewStateIfRecent()) {
       deliverChunks.accept(true);
     } else {
       tracker.addBarrier(chunks.getLast().endOffset(), deliverChunks);

@@ -13,6 +13,8 @@ import java.util.function.LongSupplier;
  */
 final class LagMonitor {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** 3 s outlast an election and a paused replica. Ticks are counted, so that a pause of the proxy is not. */
+  private static final long MAX_SILENT_TICK_COUNT = TimeUnit.SECONDS.toNanos(3) / ReadProxy.TICK_INTERVAL_NANOS;
 
   private final AsyncClient client;
   private final Response.LogLocation location;
@@ -21,6 +23,8 @@ final class LagMonitor {
   /** When the proxy last received records, or was known to have all of them. */
   private long lastProgressNanos;
   private long lastPollNanos;
+  /** The ticks since the last records or the last answer. */
+  private int silentTickCount;
   private boolean polling;
 
   LagMonitor(AsyncClient client, Response.LogLocation location, LongSupplier getReceivedOffset) {
@@ -39,7 +43,13 @@ final class LagMonitor {
     return nowNanos - lastProgressNanos;
   }
 
+  /** Counts a tick, and returns whether the proxy is cut off from the replicas. */
+  boolean detectPartition() {
+    return ++silentTickCount > MAX_SILENT_TICK_COUNT;
+  }
+
   void recordProgress() {
+    silentTickCount = 0;
     lastProgressNanos = client.getEventLoop().getNanoTime();
   }
 
@@ -53,6 +63,7 @@ final class LagMonitor {
         ReadStateTracker.BARRIER_TIMEOUT).whenComplete((response, _) -> {
           polling = false;
           if (response instanceof Response.Offsets offsets) {
+            silentTickCount = 0;
             knownEndOffset = Math.max(knownEndOffset, offsets.endOffset());
             if (getLagRecords() == 0) {
               recordProgress();

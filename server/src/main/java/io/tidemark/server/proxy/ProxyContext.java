@@ -10,10 +10,12 @@ import java.util.function.Supplier;
 /**
  * What the followed logs of a proxy share. All of it is confined to the event loop of {@code client}.
  *
+ * @param client sends the queries, and receives no records
+ * @param streamClient receives the new records
  * @param getPeers returns the other proxies that follow any of the same logs, as of the latest announcement
  */
-record ProxyContext(ProxyConfig config, AsyncClient client, TailCache.Budget cacheBudget, BacklogCursors cursors,
-    Supplier<List<ProxyInfo>> getPeers) {
+record ProxyContext(ProxyConfig config, AsyncClient client, AsyncClient streamClient, TailCache.Budget cacheBudget,
+    BacklogCursors cursors, Supplier<List<ProxyInfo>> getPeers) {
   EventLoop getEventLoop() {
     return client.getEventLoop();
   }

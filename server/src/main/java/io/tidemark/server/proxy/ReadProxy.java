@@ -27,7 +27,7 @@ public final class ReadProxy {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadProxy.class);
   /** A proxy has a seventh of a node's memory for readers, so far fewer paused ones use it up. */
   private static final int READ_STALL_SECONDS = 2;
-  private static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   /** Stripes get twice this, which covers 200 ms of a 150 MB/s log. */
   private static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
 
@@ -43,16 +43,18 @@ public final class ReadProxy {
     EventLoop loop = network.getEventLoops().getFirst();
     ClientOptions.Builder options =
         ClientOptions.builder().clusterId(config.clusterId()).rack(config.rack()).actor("proxy").useProxies(false);
+    // Each has its own connections, so that no answer waits behind records, and no new record behind old ones.
     var client =
+        new AsyncClient(network, loop, config.bootstrap(), options.build(), new SplittableRandom(random.nextLong()));
+    var streamClient =
         new AsyncClient(network, loop, config.bootstrap(), options.readWindowBytes(UPSTREAM_WINDOW_BYTES).build(),
             new SplittableRandom(random.nextLong()));
-    // It has its own connections, so that new records never wait behind old ones.
     backlogClient = new AsyncClient(network, loop, config.bootstrap(),
         options.readWindowBytes(BacklogCursors.WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));
     resources = new NodeResources(limits, loop, READ_STALL_SECONDS);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
     announcer = new Announcer(client);
-    context = new ProxyContext(config, client, new TailCache.Budget(config.tailCacheBytes()),
+    context = new ProxyContext(config, client, streamClient, new TailCache.Budget(config.tailCacheBytes()),
         new BacklogCursors(backlogClient), announcer::getPeers);
     logs = new FollowedLogs(context);
   }
@@ -89,6 +91,7 @@ public final class ReadProxy {
       announcer.close();
       logs.close();
       backlogClient.close();
+      context.streamClient().close();
       context.client().close();
     }, context.getEventLoop());
   }

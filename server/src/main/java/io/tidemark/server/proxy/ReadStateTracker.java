@@ -26,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class ReadStateTracker {
   /** Below the time for which a client waits for a subscription to open. */
   static final Duration BARRIER_TIMEOUT = Duration.ofMillis(1_500);
+  /** How long after its arrival a state is used for reads, unless the next query has been sent by then. */
+  private static final long MAX_STATE_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
   /** {@code endOffset} is the end of the log in the answer to the barrier's query, or 0 before it. */
   private record Barrier(Consumer<Boolean> onDone, long deadlineNanos, long maxEndOffset, long endOffset) {}
@@ -38,8 +40,10 @@ final class ReadStateTracker {
   private final List<Barrier> answeredBarriers = new ArrayList<>();
   private ReadResponse.@Nullable ReadState state;
   private LeaderEpochIndex history = new LeaderEpochIndex(List.of(), Optional.empty());
-  /** When the query that {@code state} answers was sent. */
+  /** When {@code state} arrived. */
   private long stateNanos;
+  /** When the latest query was sent. */
+  private long queryNanos;
   private long receivedOffset;
   private long receivedLeaderEpochId;
   private boolean querying;
@@ -76,8 +80,19 @@ final class ReadStateTracker {
     return receivedLeaderEpochId;
   }
 
-  long getStateAgeNanos() {
-    return client.getEventLoop().getNanoTime() - stateNanos;
+  /**
+   * Returns whether a read may be checked against the state without a barrier. While reads continue, the state is
+   * renewed in the background, so that their rate does not depend on the round trip of a query.
+   */
+  boolean renewStateIfRecent() {
+    long ageNanos = (querying ? queryNanos : client.getEventLoop().getNanoTime()) - stateNanos;
+    if (ageNanos > MAX_STATE_AGE_NANOS) {
+      return false;
+    }
+    if (!querying && ageNanos > MAX_STATE_AGE_NANOS / 2) {
+      addBarrier(0, _ -> {});
+    }
+    return true;
   }
 
   /** Returns whether the proxy has all records that the state covers, and the state knows who wrote the last. */
@@ -138,7 +153,7 @@ final class ReadStateTracker {
     }
     querying = true;
     int coveredCount = queuedBarriers.size();
-    long sentNanos = client.getEventLoop().getNanoTime();
+    queryNanos = client.getEventLoop().getNanoTime();
     long heldOffset = receivedOffset;
     long heldLeaderEpochId = receivedLeaderEpochId;
     client.callReplicas(location, new ReplicaRequest.GetReadState(location.logId(), false, LogRequest.FROM_END, ""),
@@ -146,7 +161,7 @@ final class ReadStateTracker {
           querying = false;
           List<Barrier> covered = removeQueuedBarriers(coveredCount);
           if (!closed && response instanceof ReadResponse.ReadState answer) {
-            stateNanos = sentNanos;
+            stateNanos = client.getEventLoop().getNanoTime();
             applyState(answer, heldOffset, heldLeaderEpochId);
             covered.forEach(barrier -> answeredBarriers
                 .add(new Barrier(barrier.onDone(), barrier.deadlineNanos(), barrier.maxEndOffset(),

@@ -47,7 +47,7 @@ final class UpstreamStream implements SubscriptionListener {
     allocator = context.client().getAllocator();
     this.onChunk = onChunk;
     this.onEnded = onEnded;
-    subscription = context.client().subscribe(location,
+    subscription = context.streamClient().subscribe(location,
         SubscriptionSpec.followFrom(start.endOffset()).withLeaderEpochId(start.version().endLeaderEpochId()), this);
   }
 

@@ -19,7 +19,7 @@ import java.util.function.Consumer;
  * not complete it with the result of an upstream barrier that began earlier.
  * <li><b>Floor.</b> {@link #checkRead} alone decides whether an offset may be read, whatever the source still stores or
  * caches. Where the source's own storage begins is not visible through this interface.
- * <li><b>History.</b> A source serves one history: a record never changes, and neither the floor nor the visible offset
+ * <li><b>History.</b> A source serves one history: a record never changes, and neither the floor nor the published offset
  * decreases. When a restore replaces the history, the owner closes the {@code FanOut} and creates another.
  * </ul>
  *
@@ -45,7 +45,10 @@ public interface RecordSource {
   /** Returns the lowest readable offset. */
   Floor getFloor();
 
-  /** Returns the offset after the last readable record. Without a barrier, it may be behind the log's end. */
+  /**
+   * Returns the offset after the last readable record. Only within a barrier's callback is it sure to reach the log's
+   * end. There it may include records that have yet to arrive, whose reads then wait for them.
+   */
   long getVisibleOffset();
 
   /** Returns the version of the log at the visible offset. */
