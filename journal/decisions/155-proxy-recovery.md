@@ -12,7 +12,7 @@ With 15 proxies and 120 readers on emulated links, a lag of a few seconds did no
 
 ## Changes
 
-They are in commit `6d967e5d`, **which is reverted**: it helps only in part, has had no campaign, and lets a proxy's floor be older by two round trips.
+They are in commit `6d967e5d`. They help only in part (see [entry 159](159-flat-forwarding.md)), and let a proxy's floor be older by two round trips.
 `babac955` adds the simulator scenario that still fails.
 
 - A barrier at a proxy waits for no record. The subscription reports the true end, and its reads wait.

@@ -80,5 +80,7 @@
 | [146 Filters and shards](146-filters-and-shards.md) | Sparse batches; a consumer per shard, and leases in memory |
 | [152 Fair overload](152-fair-overload.md) | A commit window bounded in time, fair queueing, and a definite error |
 | [155 Proxy recovery](155-proxy-recovery.md) | Why a lag of seconds did not end |
+| [159 Flat forwarding](159-flat-forwarding.md) | Why one slow link set the rate of all proxies; a limit that is fair by host |
+| [161 Slow hosts](161-slow-hosts.md) | Backups, trials and pacing among proxies on uneven machines |
 | [185 Partitions inherit before a cut](185-partitions-inherit-before-a-cut.md) | Why an interrupted registration loses nothing |
 | [180 Shared segments](180-shared-segments.md) | Writing quiet logs once; epochs, compaction and its limits |

@@ -12,9 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges the payloads of several stripes into consecutive batches, and drops duplicates. */
 final class ReassemblyBuffer {
-  /** A retained payload keeps its whole socket buffer allocated, so smaller ones are copied. */
-  private static final int MIN_RETAINED_BYTES = 32 << 10;
-  private static final int MAX_RUN_BYTES = 1 << 20;
+  private static final int MAX_RUN_BYTES = 512 << 10;
 
   /** Consecutive batches that end at {@code endOffset}. The receiver releases {@code batches}. */
   record Run(ByteBuf batches, long endOffset, long leaderEpochId) {}
@@ -64,9 +62,8 @@ final class ReassemblyBuffer {
    */
   ByteBuf addBatches(ByteBuf batches, long leaderEpochId, IntConsumer onReleased) {
     int size = batches.readableBytes();
-    ByteBuf stored = size >= MIN_RETAINED_BYTES
-        ? batches.retainedSlice()
-        : allocator.ioBuffer(size).writeBytes(batches, batches.readerIndex(), size);
+    // A slice would keep the socket's whole read buffer allocated.
+    ByteBuf stored = allocator.ioBuffer(size).writeBytes(batches, batches.readerIndex(), size);
     payloads.add(new Payload(stored, leaderEpochId, onReleased));
     sizeBytes += size;
     return stored;

@@ -1,5 +1,6 @@
 package io.tidemark.client.internal;
 
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.stripe.SlotOffsets;
@@ -21,6 +22,7 @@ final class StripeStream {
   private long slotMask = Slots.ALL;
   private long creditBytes;
   private long bufferedBytes;
+  private long windowBytes = Long.MAX_VALUE;
 
   StripeStream(Address address, boolean isReplica, Exchange exchange, long startOffset, long creditBytes) {
     this.address = address;
@@ -32,6 +34,15 @@ final class StripeStream {
 
   boolean hasCredit() {
     return creditBytes > 0;
+  }
+
+  boolean hasSlots(long mask) {
+    return (slotMask & mask) != 0;
+  }
+
+  /** Returns whether the source lacks credit because its batches wait for those of a slower source. */
+  boolean isAhead() {
+    return bufferedBytes > windowBytes / 2;
   }
 
   /** Tells the source of a changed mask. Added slots continue where their previous source has left them. */
@@ -54,10 +65,13 @@ final class StripeStream {
 
   /**
    * Refills the source's part of {@code totalWindowBytes}. Later batches may fill that part before the source is
-   * assigned the batch that they wait for, so the source of {@code missingSlotMask} always gets some credit.
+   * assigned the batch that they wait for, so the source of {@code missingSlotMask} always gets some credit. The slots
+   * of {@code rootSlotMask} share a further window, which lets them run far ahead of the others.
    */
-  void grantCredit(long totalWindowBytes, long missingSlotMask) {
-    long windowBytes = totalWindowBytes * Long.bitCount(slotMask) / Slots.COUNT;
+  void grantCredit(long totalWindowBytes, long rootSlotMask, long missingSlotMask) {
+    windowBytes = totalWindowBytes * Long.bitCount(slotMask) / Slots.COUNT
+        + totalWindowBytes / 3 * Long.bitCount(slotMask & rootSlotMask) / Math.max(1, Long.bitCount(rootSlotMask));
+    windowBytes = Math.min(windowBytes, Limits.MAX_CREDIT_BYTES);
     long stepBytes = Math.max(1, windowBytes / STEPS_PER_WINDOW);
     long grantedBytes = windowBytes - bufferedBytes - creditBytes;
     if ((slotMask & missingSlotMask) != 0 && creditBytes <= 0) {

@@ -64,10 +64,11 @@ final class StripedReader {
   private final SlotOffsets receivedOffsets;
   private final HistoryAgreement history;
   private final ReassemblyBuffer buffer;
-  private final long windowBytes;
   private final Timer tickTimer;
   private final Timer maintenanceTimer;
   private Map<Address, PeerShare> peerShares = Map.of();
+  /** The slots that peers may take from this reader, which must therefore receive them although it is behind. */
+  private long rootSlotMask;
   private long visibleOffset;
   private long lastMessageNanos;
   /** The bytes delivered since the last {@link #maintainStreams}. */
@@ -91,7 +92,6 @@ final class StripedReader {
     receivedOffsets = new SlotOffsets(first.agreedOffset);
     history = new HistoryAgreement(leaderEpochId, first.agreedOffset);
     buffer = new ReassemblyBuffer(context.allocator, first.agreedOffset);
-    windowBytes = Math.min(2L * context.options.getReadWindowBytes(), Limits.MAX_CREDIT_BYTES);
     tickTimer = new Timer(context.loop, this::measureSources);
     maintenanceTimer = new Timer(context.loop, this::maintainStreams);
   }
@@ -99,6 +99,10 @@ final class StripedReader {
   /** Opens the missing streams. The slots that {@code shares} omits are read from replicas. */
   void setPeerShares(Map<Address, PeerShare> shares) {
     peerShares = shares;
+    rootSlotMask = shares.isEmpty()
+        ? 0
+        : ~shares.values().stream().mapToLong(PeerShare::slotMask).reduce(0, (left, right) -> left | right);
+    scheduler.setRootSlots(rootSlotMask);
     maintainStreams();
   }
 
@@ -107,7 +111,7 @@ final class StripedReader {
     if (response instanceof ReadResponse.Records records && stream.isOpen) {
       handleRecords(stream, records, payload);
     } else if (response instanceof ReadResponse.Subscribed subscribed && subscribed.acceptsStripes()
-        && !stream.isOpen) {
+        && subscribed.minStripeOffset() <= buffer.getNextOffset() && !stream.isOpen) {
       stream.isOpen = true;
       stream.agreedOffset =
           Math.max(stream.agreedOffset, history.findAgreedOffset(subscribed.leaderEpochId(), subscribed.startOffset()));
@@ -123,6 +127,10 @@ final class StripedReader {
       dropStream(stream, response.toString());
     }
     updateStreams();
+  }
+
+  long getBufferedBytes() {
+    return buffer.getSizeBytes();
   }
 
   /** Continues after the listener has returned credit. */
@@ -160,8 +168,9 @@ final class StripedReader {
       return;
     }
     stream.agreedOffset = Math.max(stream.agreedOffset, scannedOffset);
+    scheduler.recordMessage(stream.address, payload.readableBytes(), scannedOffset,
+        records.isCongested() && (peerShares.isEmpty() || !stream.isAhead()));
     stream.recordPayload(payload.readableBytes());
-    scheduler.recordMessage(stream.address, payload.readableBytes(), records.isCongested());
     stream.isLeader = records.fromLeader();
     lastMessageNanos = context.loop.getNanoTime();
     visibleOffset = Math.max(visibleOffset, Math.max(scannedOffset, records.visibleOffset()));
@@ -169,22 +178,23 @@ final class StripedReader {
         ? buffer.addBatches(payload, records.leaderEpochId(), stream::releasePayload)
         : Unpooled.EMPTY_BUFFER;
     advanceSlots(records.slotMask() == 0 ? Slots.ALL : records.slotMask(), scannedOffset, records.leaderEpochId(),
-        stored);
+        stored, stream.isReplica);
     policy.recordMessage(payload.readableBytes(), records.isCongested() && owner.hasCapacity(),
         context.loop.getNanoTime());
     deliverRuns();
-    if (!closed && buffer.getSizeBytes() > windowBytes + Limits.MAX_FRAME_BYTES) {
+    if (!closed && buffer.getSizeBytes() > 2 * getMaxWindowBytes() + Limits.MAX_FRAME_BYTES) {
       owner.stopStripes(buffer.getSizeBytes() + " bytes wait for offset " + buffer.getNextOffset());
     }
   }
 
   /** Reports the payload once for each offset at which some of its slots stood. That is usually one offset. */
-  private void advanceSlots(long slotMask, long scannedOffset, long leaderEpochId, ByteBuf batches) {
+  private void advanceSlots(long slotMask, long scannedOffset, long leaderEpochId, ByteBuf batches,
+      boolean isFromReplica) {
     long fromOffset = receivedOffsets.findMinOffset(slotMask);
     while (fromOffset < scannedOffset) {
       long advancedMask = receivedOffsets.selectSlots(slotMask, fromOffset, fromOffset + 1);
       receivedOffsets.setOffsets(advancedMask, scannedOffset);
-      listener.onStripe(batches, advancedMask, fromOffset, scannedOffset, leaderEpochId);
+      listener.onStripe(batches, advancedMask, fromOffset, scannedOffset, leaderEpochId, isFromReplica);
       fromOffset = receivedOffsets.findMinOffset(slotMask);
     }
   }
@@ -213,12 +223,12 @@ final class StripedReader {
     if (closed) {
       return;
     }
-    long currentWindowBytes = Math.min(windowBytes, Math.max(minWindowBytes, recentIntervalBytes));
+    long currentWindowBytes = Math.min(getMaxWindowBytes(), Math.max(minWindowBytes, recentIntervalBytes));
     long missingSlotMask = owner.hasCapacity() ? 1L << Slots.computeSlot(buffer.getNextOffset()) : 0;
     for (StripeStream stream : streams.values()) {
       if (stream.isOpen) {
         stream.assignSlots(scheduler.getSlotMask(stream.address), receivedOffsets, buffer.getNextOffset());
-        stream.grantCredit(currentWindowBytes, missingSlotMask);
+        stream.grantCredit(currentWindowBytes, rootSlotMask, missingSlotMask);
       }
     }
     if (buffer.getNextOffset() < visibleOffset || context.loop.getNanoTime() - lastMessageNanos < IDLE_TIMEOUT_NANOS) {
@@ -226,12 +236,18 @@ final class StripedReader {
     }
   }
 
+  /** Any one of many peers is often late, and the others should not have to wait for it. */
+  private long getMaxWindowBytes() {
+    return (peerShares.isEmpty() ? 2L : 5L) * context.options.getReadWindowBytes();
+  }
+
   private void measureSources() {
     if (!owner.hasCapacity()) {
       return;
     }
     scheduler.onTick(receivedOffsets, history.getEndOffset(),
-        address -> Objects.requireNonNull(streams.get(address)).hasCredit());
+        address -> Objects.requireNonNull(streams.get(address)).hasCredit(),
+        streams.values().stream().anyMatch(stream -> stream.hasSlots(rootSlotMask) && stream.isAhead()));
     for (StripeStream stream : streams.values()) {
       if (!stream.awaitsPingAnswer && scheduler.needsPing(stream.address)) {
         stream.awaitsPingAnswer = true;
@@ -251,7 +267,7 @@ final class StripedReader {
       return;
     }
     failureNanos.values().removeIf(timeNanos -> nowNanos - timeNanos >= REOPEN_DELAY_NANOS);
-    recentIntervalBytes = (recentIntervalBytes + intervalBytes) / 2;
+    recentIntervalBytes = (3 * recentIntervalBytes + intervalBytes) / 4;
     intervalBytes = 0;
     selectReplicas();
     peerShares.keySet().stream().filter(this::canOpenStream).toList().forEach(address -> openStream(address, false));

@@ -45,7 +45,8 @@ public interface SubscriptionListener {
    * @param batches has every batch of {@code slotMask} in [{@code fromOffset}, {@code scannedOffset}), and may have
    *        others; valid only during the call, unless the listener retains it
    */
-  default void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long leaderEpochId) {}
+  default void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long leaderEpochId,
+      boolean isFromReplica) {}
 
   /** Reports that later records need not be of the same history as the stripes that were not delivered. */
   default void onStripesDiscarded() {}

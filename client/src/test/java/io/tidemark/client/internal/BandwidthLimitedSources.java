@@ -115,7 +115,7 @@ final class BandwidthLimitedSources {
       } else {
         streams.add(new Stream(request, subscribe));
         request.answer(new ReadResponse.Subscribed(subscribe.fromOffset(), endOffset, leaderEpochId,
-            Optional.empty(), acceptsStripes));
+            Optional.empty(), acceptsStripes, 0));
       }
     }
     streams.stream()

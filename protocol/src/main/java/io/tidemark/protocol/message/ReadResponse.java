@@ -22,13 +22,14 @@ public sealed interface ReadResponse extends Response {
    * @param leaderEpochId identifies the leadership that wrote the record before {@code startOffset}; 0 if it is unknown
    * @param version that of the log at {@code endOffset}; absent from a node before 0.3.0
    * @param acceptsStripes whether the source applies {@link StreamControl.AssignSlots}
+   * @param minStripeOffset the source refuses stripes below this offset, as a proxy does beyond its cache
    */
   @WireTag(107)
   record Subscribed(long startOffset, long endOffset, long leaderEpochId,
-      Optional<LogVersion> version, boolean acceptsStripes) implements ReadResponse {
+      Optional<LogVersion> version, boolean acceptsStripes, long minStripeOffset) implements ReadResponse {
     /** Creates the answer of a source that sends only the whole stream. */
     public Subscribed(long startOffset, long endOffset, long leaderEpochId, Optional<LogVersion> version) {
-      this(startOffset, endOffset, leaderEpochId, version, false);
+      this(startOffset, endOffset, leaderEpochId, version, false, 0);
     }
 
     /** Names no version. */

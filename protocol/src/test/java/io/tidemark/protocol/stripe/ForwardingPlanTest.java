@@ -38,7 +38,7 @@ class ForwardingPlanTest {
     List<String> members = createMembers(12);
     for (int round = 0; round < 100; round++) {
       var plans = computePlans(members, () -> members.stream().filter(member -> random.nextBoolean()).toList());
-      for (int slot = 0; slot < Slots.COUNT; slot += Slots.GROUP_SIZE) {
+      for (int slot = 0; slot < Slots.COUNT; slot++) {
         for (String member : members) {
           assertThat(reachesReplica(plans, member, slot, members.size())).as("slot %d of %s", slot, member).isTrue();
         }
@@ -57,7 +57,8 @@ class ForwardingPlanTest {
       Supplier<List<String>> knownMembers) {
     return members.stream()
         .collect(
-            Collectors.toMap(member -> member, member -> ForwardingPlan.computeShares(member, knownMembers.get())));
+            Collectors.toMap(member -> member,
+                member -> ForwardingPlan.computeRole(member, knownMembers.get()).sharesByParent()));
   }
 
   private static List<String> createMembers(int memberCount) {

@@ -4,7 +4,6 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
@@ -85,9 +84,7 @@ final class FollowedLog implements RecordSource {
   }
 
   void openSubscription(Subscription subscription, boolean isLocal) {
-    LogRequest.Subscribe request = subscription.getRequest();
-    if (isLocal && request.fromOffset() == LogRequest.FROM_END && request.creditBytes() == 0 && upstream != null
-        && closeReason == null) {
+    if (subscription.isOpenedByPeer() && upstream != null && closeReason == null) {
       // Another proxy opens a stripe, which must not wait until this one is current.
       fanOut.openUncheckedSubscription(subscription);
     } else if (isLocal) {
@@ -219,6 +216,11 @@ final class FollowedLog implements RecordSource {
   @Override
   public boolean isCached(long offset) {
     return offset >= tracker.getReceivedOffset() || cache.containsOffset(offset);
+  }
+
+  @Override
+  public long getMinStripeOffset() {
+    return cache.findFirstOffset().orElse(tracker.getReceivedOffset());
   }
 
   @Override

@@ -28,7 +28,7 @@ public final class ReadProxy {
   /** A proxy has a seventh of a node's memory for readers, so far fewer paused ones use it up. */
   private static final int READ_STALL_SECONDS = 2;
   static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  /** Stripes get twice this, which covers 200 ms of a 150 MB/s log. */
+  /** Stripes from peers get five times this, which covers 0.5 s of a 150 MB/s log. */
   private static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
 
   private final ProxyContext context;
@@ -54,7 +54,8 @@ public final class ReadProxy {
     resources = new NodeResources(limits, loop, READ_STALL_SECONDS);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
     announcer = new Announcer(client);
-    context = new ProxyContext(config, client, streamClient, new TailCache.Budget(config.tailCacheBytes()),
+    context = new ProxyContext(config, client, streamClient, new CacheBudget(config.tailCacheBytes() * 3 / 4),
+        new CacheBudget(config.tailCacheBytes() / 4),
         new BacklogCursors(backlogClient), announcer::getPeers);
     logs = new FollowedLogs(context);
   }

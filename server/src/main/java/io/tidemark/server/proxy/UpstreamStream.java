@@ -30,7 +30,10 @@ final class UpstreamStream implements SubscriptionListener {
   private final Consumer<RecordChunk> onChunk;
   private final Consumer<Failure> onEnded;
   private final AsyncSubscription subscription;
+  private final UpstreamPacer pacer;
   private Set<Address> peers = Set.of();
+  private long forwardedSlotMask;
+  private long reservedBytes;
   private long leaderEpochId;
 
   /**
@@ -49,6 +52,7 @@ final class UpstreamStream implements SubscriptionListener {
     this.onEnded = onEnded;
     subscription = context.streamClient().subscribe(location,
         SubscriptionSpec.followFrom(start.endOffset()).withLeaderEpochId(start.version().endLeaderEpochId()), this);
+    pacer = new UpstreamPacer(context.getEventLoop(), fanOut::getMaxReaderOffset, subscription::returnCredit);
   }
 
   /** Recomputes the sources of the stripes if other proxies follow the log than before. */
@@ -57,12 +61,16 @@ final class UpstreamStream implements SubscriptionListener {
         .map(ProxyInfo::address).collect(Collectors.toSet());
     if (!announced.equals(peers)) {
       peers = announced;
-      subscription.setPeerShares(ForwardingPlan.computeShares(context.config().address(), peers));
+      ForwardingPlan.Role<Address> role = ForwardingPlan.computeRole(context.config().address(), peers);
+      forwardedSlotMask = role.forwardedSlotMask();
+      subscription.setPeerShares(role.sharesByParent());
     }
   }
 
   void close() {
     subscription.close();
+    reserveMemory(0);
+    context.stripeBudget().removeEntries(this);
   }
 
   @Override
@@ -74,14 +82,23 @@ final class UpstreamStream implements SubscriptionListener {
   public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
     int sizeBytes = batches.readableBytes();
     // A slice would keep the socket's whole read buffer in the cache.
-    ByteBuf copy = allocator.directBuffer(sizeBytes, sizeBytes).writeBytes(batches, batches.readerIndex(), sizeBytes);
-    onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, copy));
-    subscription.returnCredit(sizeBytes);
+    ByteBuf stored = batches.unwrap() == null && batches.capacity() == sizeBytes
+        ? batches.retain()
+        : allocator.directBuffer(sizeBytes, sizeBytes).writeBytes(batches, batches.readerIndex(), sizeBytes);
+    onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, stored));
+    reserveMemory(subscription.getBufferedBytes());
+    pacer.addChunk(toOffset, sizeBytes, visibleOffset);
   }
 
   @Override
-  public void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long stripeEpochId) {
-    fanOut.forwardStripe(new RecordChunk(fromOffset, scannedOffset, stripeEpochId, batches.retain(), slotMask));
+  public void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long stripeEpochId,
+      boolean isFromReplica) {
+    reserveMemory(subscription.getBufferedBytes());
+    // A backup forwards what it takes from a replica in place of its parent.
+    if ((slotMask & forwardedSlotMask) != 0 || isFromReplica && !peers.isEmpty()) {
+      fanOut.forwardStripe(new RecordChunk(fromOffset, scannedOffset, stripeEpochId, batches.retain(), slotMask));
+      context.stripeBudget().addEntry(this, batches.readableBytes(), () -> fanOut.expireStripes(scannedOffset));
+    }
   }
 
   @Override
@@ -92,5 +109,11 @@ final class UpstreamStream implements SubscriptionListener {
   @Override
   public void onFailure(TidemarkException exception) {
     onEnded.accept(exception.getFailure());
+  }
+
+  /** Stripes that wait for a late one take the memory of the cache, whose readers are then current. */
+  private void reserveMemory(long sizeBytes) {
+    context.cacheBudget().changeReservation(sizeBytes - reservedBytes);
+    reservedBytes = sizeBytes;
   }
 }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /**
  * Reads for the subscriptions that are behind: at once from the tail cache, and otherwise from disk within the node's
@@ -23,13 +24,15 @@ final class BacklogReader {
 
   private final RecordSource source;
   private final ReadContext context;
+  private final IntSupplier getReaderCount;
   private final RecentReads recentReads;
   private final DiskReadQueue<Subscription> queue = new DiskReadQueue<>();
   /** The policies that have a read in progress, or wait for the budget after one. */
   private final Set<Policy> busyPolicies = EnumSet.noneOf(Policy.class);
   private final Map<Policy, Long> readStartNanos = new EnumMap<>(Policy.class);
 
-  BacklogReader(RecordSource source, ReadContext context) {
+  BacklogReader(RecordSource source, ReadContext context, IntSupplier getReaderCount) {
+    this.getReaderCount = getReaderCount;
     this.source = source;
     this.context = context;
     recentReads = new RecentReads(context);
@@ -43,6 +46,10 @@ final class BacklogReader {
     var request = new Request<>(subscription, offset, Math.clamp(creditBytes, MIN_READ_BYTES, MAX_READ_BYTES));
     if (source.isCached(offset)) {
       source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result));
+      return;
+    }
+    if (subscription.isStriped() && offset < source.getMinStripeOffset()) {
+      subscription.fail(source.createUnavailableFailure());
       return;
     }
     List<RecordChunk> recentChunks = RecordChunk.retainPrefix(recentReads.findChunks(offset), request.maxBytes());
@@ -98,7 +105,7 @@ final class BacklogReader {
       busyPolicies.add(policy);
       readStartNanos.put(policy, context.eventLoop().getNanoTime());
       source.readRecords(request.offset(), request.maxBytes(), result -> {
-        recentReads.addRead(result, request.reader().getQuota());
+        recentReads.addRead(result, request.reader().getQuota(), getReaderCount.getAsInt());
         completeDiskRead(policy, result);
       });
     });

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -38,18 +39,20 @@ public final class FanOut {
   private final BacklogReader backlog;
   private final DecompressedBatches decompressedBatches = new DecompressedBatches();
   private final ForwardedStripes forwardedStripes = new ForwardedStripes();
+  private final AtomicLong maxReaderOffset = new AtomicLong();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
   private int remainingLingerCheckCount;
   private long publishedOffset;
+  private long stripeExpiryOffset;
   private long nextPublishNanos;
   private boolean publishScheduled;
 
   public FanOut(RecordSource source, ReadContext context) {
     this.source = source;
     this.context = context;
-    backlog = new BacklogReader(source, context);
+    backlog = new BacklogReader(source, context, this::getSubscriptionCount);
     nextPublishNanos = context.eventLoop().getNanoTime();
   }
 
@@ -81,6 +84,11 @@ public final class FanOut {
     return subscriptionCount;
   }
 
+  /** Returns the highest offset at which a reader has started, or up to which one has been sent records. */
+  public long getMaxReaderOffset() {
+    return maxReaderOffset.get();
+  }
+
   /** Returns whether any subscription is open; otherwise {@link #addRecords} can be skipped. */
   public boolean hasSubscriptions() {
     return !groups.isEmpty();
@@ -103,6 +111,11 @@ public final class FanOut {
   public void forwardStripe(RecordChunk chunk) {
     forwardedStripes.addChunk(chunk);
     groups.values().forEach(group -> group.forwardStripe(chunk));
+  }
+
+  /** Lets the forwarded stripes below {@code offset} be released once they are visible. */
+  public void expireStripes(long offset) {
+    stripeExpiryOffset = Math.max(stripeExpiryOffset, offset);
   }
 
   /** Ends the striped subscriptions if they may have been sent records that the source will not make visible. */
@@ -138,11 +151,12 @@ public final class FanOut {
     publishedOffset = visibleOffset;
     List<RecordChunk> chunks = unpublished;
     unpublished = new ArrayList<>();
+    long retainedStripeOffset = Math.min(visibleOffset, stripeExpiryOffset);
     for (SubscriberGroup group : groups.values()) {
-      group.publish(chunks, createRecordsHeader(source));
+      group.publish(chunks, createRecordsHeader(source), retainedStripeOffset);
     }
     RecordChunk.releaseAll(chunks);
-    forwardedStripes.releaseBelow(visibleOffset);
+    forwardedStripes.releaseBelow(retainedStripeOffset);
   }
 
   /**
@@ -178,6 +192,13 @@ public final class FanOut {
     backlog.close();
   }
 
+  /** May be called from any thread. */
+  void recordReaderOffset(long offset) {
+    if (offset > maxReaderOffset.get()) {
+      maxReaderOffset.accumulateAndGet(offset, Math::max);
+    }
+  }
+
   /** Reads for a subscriber that is behind. May be called from any thread. */
   void submitRead(Subscription subscription, long fromOffset, long creditBytes) {
     context.guardedExecutor().execute(() -> backlog.readRecords(subscription, fromOffset, creditBytes));
@@ -206,6 +227,11 @@ public final class FanOut {
 
   static ReadResponse.Records createRecordsHeader(RecordSource source) {
     return new ReadResponse.Records(source.getVisibleOffset(), source.isLeader());
+  }
+
+  private long findMinStripeOffset(Subscription subscription) {
+    return forwardedStripes.getChunks().stream().limit(subscription.isOpenedByPeer() ? 1 : 0)
+        .mapToLong(RecordChunk::firstOffset).reduce(source.getMinStripeOffset(), Math::min);
   }
 
   private SubscriberGroup createGroup(EventLoop loop) {
@@ -241,7 +267,7 @@ public final class FanOut {
       groups.computeIfAbsent(subscription.getEventLoop(), this::createGroup)
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),
-              Optional.of(source.getVersion()), true));
+              Optional.of(source.getVersion()), true, findMinStripeOffset(subscription)));
     }
   }
 }

@@ -1,28 +1,29 @@
 package io.tidemark.server.read;
 
-import java.util.ArrayList;
-import java.util.List;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
 
 /**
- * The stripes that have arrived beyond the published offset, in their order of arrival. A subscription that has caught
- * up with that offset needs them before it can take further stripes on arrival.
+ * The stripes that a source has forwarded recently, in their order of arrival. They may reach beyond the published
+ * offset, and further back than the source's cache. A peer that is behind continues from them.
  */
 final class ForwardedStripes {
-  private final List<RecordChunk> chunks = new ArrayList<>();
+  private final Deque<RecordChunk> chunks = new ArrayDeque<>();
 
   /** Takes over one reference to {@code chunk}. */
   void addChunk(RecordChunk chunk) {
     chunks.add(chunk);
   }
 
-  List<RecordChunk> getChunks() {
+  Collection<RecordChunk> getChunks() {
     return chunks;
   }
 
+  /** Releases the oldest chunks, up to the first that ends above {@code offset}. */
   void releaseBelow(long offset) {
-    if (!chunks.isEmpty()) {
-      chunks.stream().filter(chunk -> chunk.endOffset() <= offset).forEach(chunk -> chunk.batches().release());
-      chunks.removeIf(chunk -> chunk.endOffset() <= offset);
+    while (!chunks.isEmpty() && chunks.getFirst().endOffset() <= offset) {
+      chunks.remove().batches().release();
     }
   }
 }

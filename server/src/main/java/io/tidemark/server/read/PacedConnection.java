@@ -14,14 +14,18 @@ import java.util.List;
 
 /** One subscription's view of its connection, whose records wait for the node's {@link ReaderEgress}. */
 public final class PacedConnection implements Connection {
+  /** A turn covers several small frames, since it takes two handoffs between threads. */
+  private static final int MAX_TURN_BYTES = 1 << 20;
+
   private record Frame(long requestId, Message message, List<ByteBuf> payload, long sizeBytes) {}
 
   private final Connection connection;
   private final ReaderEgress egress;
   private final boolean usesNetwork;
-  /** The first has requested its turn. Used on the connection's event loop. */
+  /** The first ones have requested a turn. Used on the connection's event loop. */
   private final Deque<Frame> frames = new ArrayDeque<>();
   private long waitingBytes;
+  private volatile boolean ended;
 
   public PacedConnection(Connection connection, ReaderEgress egress) {
     this.connection = connection;
@@ -54,6 +58,7 @@ public final class PacedConnection implements Connection {
 
   /** Drops the waiting frames of a subscription that has ended. */
   public void discardFrames() {
+    ended = true;
     frames.forEach(frame -> frame.payload().forEach(ByteBuf::release));
     frames.clear();
   }
@@ -87,14 +92,29 @@ public final class PacedConnection implements Connection {
     while (!frames.isEmpty() && frames.getFirst().sizeBytes() == 0) {
       sendFirstFrame();
     }
-    if (!frames.isEmpty()) {
-      egress.requestTurn(frames.getFirst().sizeBytes(), () -> getEventLoop().execute(() -> {
-        if (!frames.isEmpty()) {
-          sendFirstFrame();
-          requestTurn();
-        }
-      }));
+    int frameCount = 0;
+    long turnBytes = 0;
+    for (Frame frame : frames) {
+      if (turnBytes > 0 && turnBytes + frame.sizeBytes() > MAX_TURN_BYTES) {
+        break;
+      }
+      frameCount++;
+      turnBytes += frame.sizeBytes();
     }
+    if (frameCount > 0) {
+      int grantedCount = frameCount;
+      egress.requestTurn(connection.getPeerHost(), turnBytes, () -> {
+        getEventLoop().execute(() -> useTurn(grantedCount));
+        return !ended;
+      });
+    }
+  }
+
+  private void useTurn(int frameCount) {
+    for (int count = Math.min(frameCount, frames.size()); count > 0; count--) {
+      sendFirstFrame();
+    }
+    requestTurn();
   }
 
   private void sendFirstFrame() {

@@ -11,7 +11,9 @@ import java.util.concurrent.TimeUnit;
  * nearby offsets ask for it one after another. Used on the source's event loop.
  */
 final class RecentReads {
-  private static final long MAX_BYTES = 16 << 20;
+  private static final long MAX_BYTES_PER_READER = 16 << 20;
+  /** Covers the offsets of proxies that are behind together on a busy log, each of which needs a part of every read. */
+  private static final long MAX_BYTES = 128 << 20;
   /** A smaller read is cheap to repeat. */
   private static final long MIN_READ_BYTES = 32 << 10;
   private static final long IDLE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -38,14 +40,14 @@ final class RecentReads {
   }
 
   /** Keeps {@code result} if {@code quota} has memory to spare; otherwise returns the memory of all kept reads. */
-  void addRead(RecordSource.ReadResult result, MemoryQuota quota) {
+  void addRead(RecordSource.ReadResult result, MemoryQuota quota, int readerCount) {
     if (result.chunks().isEmpty() || result.readBytes() < MIN_READ_BYTES) {
       return;
     }
     result.chunks().forEach(chunk -> chunk.batches().retain());
     reads.addLast(new Read(result.chunks(), quota.reserve(result.readBytes())));
     usedBytes += result.readBytes();
-    long maxBytes = quota.isUnderPressure() ? 0 : MAX_BYTES;
+    long maxBytes = quota.isUnderPressure() ? 0 : Math.min(MAX_BYTES, MAX_BYTES_PER_READER * Math.max(1, readerCount));
     while (usedBytes > maxBytes) {
       removeRead(reads.getFirst());
     }

@@ -19,8 +19,8 @@ import java.util.function.Consumer;
  * not complete it with the result of an upstream barrier that began earlier.
  * <li><b>Floor.</b> {@link #checkRead} alone decides whether an offset may be read, whatever the source still stores or
  * caches. Where the source's own storage begins is not visible through this interface.
- * <li><b>History.</b> A source serves one history: a record never changes, and neither the floor nor the published offset
- * decreases. When a restore replaces the history, the owner closes the {@code FanOut} and creates another.
+ * <li><b>History.</b> A source serves one history: a record never changes, and neither the floor nor the published
+ * offset decreases. When a restore replaces the history, the owner closes the {@code FanOut} and creates another.
  * </ul>
  *
  * <p>
@@ -93,6 +93,14 @@ public interface RecordSource {
 
   /** Returns whether a read of {@code offset} needs no disk, so that it is neither queued nor charged to a budget. */
   boolean isCached(long offset);
+
+  /**
+   * Returns the lowest offset from which the source serves a stripe. One that fetches older records from another source
+   * refuses them, since it would fetch all other slots too.
+   */
+  default long getMinStripeOffset() {
+    return 0;
+  }
 
   /** Reads visible records from {@code offset} on. Only the first chunk may exceed {@code maxBytes}. */
   void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead);

@@ -7,6 +7,7 @@ import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.stripe.SlotOffsets;
 import io.tidemark.protocol.stripe.Slots;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 
 /** The position of a subscription that takes only some slots. Each slot has its own offset. */
@@ -31,9 +32,21 @@ final class StripeCursor {
     return sentOffsets.findMinOffset(slotMask);
   }
 
+  /** Returns how many bytes of the whole stream hold about {@code stripeBytes} of these slots. */
+  long estimateStreamBytes(long stripeBytes) {
+    return stripeBytes * Slots.COUNT / Math.max(1, Long.bitCount(slotMask));
+  }
+
   /** Returns whether {@code chunk} covers offsets that have yet to be sent. */
   boolean needsChunk(RecordChunk chunk) {
     return sentOffsets.findMinOffset(slotMask & chunk.slotMask()) < chunk.endOffset();
+  }
+
+  /** Returns whether {@code chunk} continues a slot at {@link #getNextOffset}. */
+  boolean continuesLowestSlot(RecordChunk chunk) {
+    long offset = getNextOffset();
+    return chunk.firstOffset() <= offset && offset < chunk.endOffset()
+        && sentOffsets.selectSlots(slotMask & chunk.slotMask(), offset, offset + 1) != 0;
   }
 
   void recordSent(RecordChunk part) {
@@ -41,7 +54,7 @@ final class StripeCursor {
   }
 
   /** Returns unretained views of the parts of {@code chunks} that continue a slot. A part has one batch or none. */
-  List<RecordChunk> selectParts(List<RecordChunk> chunks, long creditBytes) {
+  List<RecordChunk> selectParts(Collection<RecordChunk> chunks, long creditBytes) {
     List<RecordChunk> parts = new ArrayList<>();
     selectedOffsets.copyFrom(sentOffsets);
     long remainingBytes = creditBytes;

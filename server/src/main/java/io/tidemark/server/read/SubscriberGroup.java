@@ -3,6 +3,7 @@ package io.tidemark.server.read;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.transport.EventLoop;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -49,14 +50,14 @@ final class SubscriberGroup {
     return --memberCount;
   }
 
-  void publish(List<RecordChunk> chunks, ReadResponse.Records header) {
+  void publish(List<RecordChunk> chunks, ReadResponse.Records header, long retainedStripeOffset) {
     chunks.forEach(chunk -> chunk.batches().retain());
     eventLoop.execute(() -> {
       for (Subscription subscription : subscriptions) {
         subscription.offerRecords(chunks, header);
       }
       RecordChunk.releaseAll(chunks);
-      forwardedStripes.releaseBelow(header.visibleOffset());
+      forwardedStripes.releaseBelow(retainedStripeOffset);
     });
   }
 
@@ -69,7 +70,7 @@ final class SubscriberGroup {
   }
 
   /** Called on this group's event loop. */
-  List<RecordChunk> getForwardedStripes() {
+  Collection<RecordChunk> getForwardedStripes() {
     return forwardedStripes.getChunks();
   }
 

@@ -10,6 +10,7 @@ import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -26,6 +27,8 @@ public final class Subscription {
   private static final int MAX_STRIPE_MESSAGE_BYTES = 64 << 10;
   /** No subscription adds to a connection that has queued this much, so one client cannot take the node's quota. */
   private static final int MAX_QUEUED_BYTES = 16 << 20;
+  /** Each peer is sent a copy, and its pings wait behind the queue. */
+  private static final int MAX_PEER_QUEUED_BYTES = 512 << 10;
   /** Less may only be waiting for the end of the event loop's iteration. */
   private static final int MIN_CONGESTED_BYTES = 16 << 10;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -41,7 +44,7 @@ public final class Subscription {
   private @Nullable SubscriberGroup group;
   private @Nullable FilteredSender filteredSender;
   /** Absent while the reader takes the whole stream. */
-  private @Nullable StripeCursor stripe;
+  private volatile @Nullable StripeCursor stripe;
   /** In a stripe, the lowest offset of any slot. */
   private long nextOffset;
   /** Whether a forwarded stripe that the group retains may continue this subscription. */
@@ -101,6 +104,11 @@ public final class Subscription {
     }
   }
 
+  /** Returns whether the subscriber is a proxy that asks another for a stripe. */
+  public boolean isOpenedByPeer() {
+    return request.local() && request.fromOffset() == LogRequest.FROM_END && request.creditBytes() == 0;
+  }
+
   boolean isStriped() {
     return stripe != null;
   }
@@ -140,6 +148,7 @@ public final class Subscription {
     group = owner;
     nextOffset = opening.startOffset();
     visibleOffset = opening.endOffset();
+    reportOffset(nextOffset);
     if (!request.filter().matchesAll()) {
       filteredSender = owner.getFanOut().createFilteredSender(this, nextOffset, this::sendFilteredMessage);
     }
@@ -158,11 +167,14 @@ public final class Subscription {
   void offerStripe(RecordChunk chunk) {
     if (stripe != null && stripe.needsChunk(chunk)) {
       pushChunks(List.of(chunk), new ReadResponse.Records(visibleOffset, false));
-      hasMissedStripe |= stripe.needsChunk(chunk);
+      if (stripe.needsChunk(chunk) && !hasMissedStripe) {
+        hasMissedStripe = true;
+        readIfBehind();
+      }
     }
   }
 
-  private void pushChunks(List<RecordChunk> chunks, ReadResponse.Records header) {
+  private void pushChunks(Collection<RecordChunk> chunks, ReadResponse.Records header) {
     if (readReservation != null || closed || isBackedUp()) {
       return;
     }
@@ -199,9 +211,9 @@ public final class Subscription {
     RecordChunk.releaseAll(chunks);
   }
 
-  private List<RecordChunk> selectChunks(List<RecordChunk> chunks) {
+  private List<RecordChunk> selectChunks(Collection<RecordChunk> chunks) {
     if (stripe != null) {
-      return stripe.selectParts(chunks, creditBytes);
+      return stripe.selectParts(chunks, Math.min(creditBytes, getMaxQueuedBytes()));
     }
     List<RecordChunk> selected = new ArrayList<>(chunks.size());
     long offset = nextOffset;
@@ -242,6 +254,13 @@ public final class Subscription {
       }
     }
     hasExhaustedCredit = creditBytes <= 0;
+    reportOffset(chunks.getLast().endOffset());
+  }
+
+  private void reportOffset(long offset) {
+    if (!isOpenedByPeer()) {
+      Objects.requireNonNull(group).getFanOut().recordReaderOffset(offset);
+    }
   }
 
   private void sendMessage(List<RecordChunk> chunks, ReadResponse.Records header, boolean isCongested,
@@ -288,24 +307,38 @@ public final class Subscription {
 
   /** Returns whether the reader should first take what it was sent. */
   private boolean isBackedUp() {
-    return connection.getQueuedBytes() > MAX_QUEUED_BYTES || (unsentCount.get() > 0 && quota.isUnderPressure());
+    return connection.getQueuedBytes() >= getMaxQueuedBytes() || (unsentCount.get() > 0 && quota.isUnderPressure());
+  }
+
+  private int getMaxQueuedBytes() {
+    return isOpenedByPeer() ? MAX_PEER_QUEUED_BYTES : MAX_QUEUED_BYTES;
   }
 
   private void readIfBehind() {
-    if (hasMissedStripe && stripe != null && group != null && creditBytes > 0 && nextOffset >= visibleOffset) {
-      List<RecordChunk> forwarded = group.getForwardedStripes();
+    // A reader's older records are checked against the floor, whereas a peer checks its own readers.
+    if (hasMissedStripe && stripe != null && group != null && creditBytes > 0
+        && (nextOffset >= visibleOffset
+            || isOpenedByPeer() && group.getForwardedStripes().stream().anyMatch(stripe::continuesLowestSlot))) {
+      Collection<RecordChunk> forwarded = group.getForwardedStripes();
       pushChunks(forwarded, new ReadResponse.Records(visibleOffset, false));
       hasMissedStripe = forwarded.stream().anyMatch(stripe::needsChunk);
     }
-    if (group == null || closed || readReservation != null || creditBytes <= 0 || nextOffset >= visibleOffset) {
+    if (group == null || closed || readReservation != null || creditBytes <= 0) {
       return;
     }
-    if (!isBackedUp()) {
+    if (isBackedUp() && (nextOffset < visibleOffset || hasMissedStripe)) {
+      scheduleRetry();
+    } else if (nextOffset < visibleOffset) {
       readBytes = quota.isUnderPressure()
           ? BacklogReader.MIN_READ_BYTES
-          : Math.clamp(creditBytes, BacklogReader.MIN_READ_BYTES, BacklogReader.MAX_READ_BYTES);
+          : Math.clamp(stripe == null ? creditBytes : stripe.estimateStreamBytes(creditBytes),
+              BacklogReader.MIN_READ_BYTES, BacklogReader.MAX_READ_BYTES);
       readWhenGranted(quota.reserve(Math.max(readBytes, lastReadBytes)));
-    } else if (!retryScheduled) {
+    }
+  }
+
+  private void scheduleRetry() {
+    if (!retryScheduled) {
       retryScheduled = true;
       getEventLoop().schedule(RETRY_DELAY_NANOS, () -> {
         retryScheduled = false;

@@ -1,15 +1,20 @@
 package io.tidemark.server.runtime;
 
 import io.tidemark.transport.EventLoop;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 
 /**
  * Gives replication priority over readers on a node's network. It feeds a {@link ReaderRateController}, and while that
- * sets a limit, lets the readers' messages leave in turn at that rate. Thread-safe.
+ * sets a limit, divides that rate among the readers' hosts by start-time fair queueing. A host that needs little, such
+ * as a proxy that is current, is then not delayed by those that are behind. Thread-safe.
  */
 public final class ReaderEgress {
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -19,15 +24,20 @@ public final class ReaderEgress {
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MIN_BACKLOG_BYTES = 256 << 10;
 
-  private record Turn(long sizeBytes, Runnable send) {}
+  /** Turns are granted in the order of {@code startBytes}, which is a position in the bytes sent to one host. */
+  private record Turn(long startBytes, long sizeBytes, BooleanSupplier send) {}
 
   private final EventLoop timerLoop;
   private final LongAdder sentBytes = new LongAdder();
-  private final Deque<Turn> turns = new ArrayDeque<>();
+  private final Queue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::startBytes));
+  /** Where the last turn of each host ends, while any turn waits. */
+  private final Map<String, Long> endBytesByHost = new HashMap<>();
   private final ReaderRateController controller = new ReaderRateController();
   private volatile double limit = ReaderRateController.UNLIMITED;
   /** When the turns granted so far will have been paid for. */
   private long paidNanos;
+  /** The start of the latest granted turn. */
+  private long grantedStartBytes;
   private volatile boolean hasBacklog;
   private boolean sampling;
   private long sampleStartNanos;
@@ -66,10 +76,15 @@ public final class ReaderEgress {
     sentBytes.add(sizeBytes);
   }
 
-  /** Runs {@code send} in a later task, on any thread, once the limit allows {@code sizeBytes} more. */
-  public void requestTurn(long sizeBytes, Runnable send) {
+  /**
+   * Calls {@code send} in a later task, on any thread, once {@code host} may get {@code sizeBytes} more. It returns
+   * false if the bytes are no longer needed.
+   */
+  public void requestTurn(String host, long sizeBytes, BooleanSupplier send) {
     timerLoop.execute(() -> {
-      turns.add(new Turn(sizeBytes, send));
+      long startBytes = Math.max(grantedStartBytes, endBytesByHost.getOrDefault(host, 0L));
+      endBytesByHost.put(host, startBytes + sizeBytes);
+      turns.add(new Turn(startBytes, sizeBytes, send));
       if (turns.size() == 1) {
         grantTurns();
       }
@@ -81,11 +96,15 @@ public final class ReaderEgress {
     long debtNanos = Math.max(paidNanos - nowNanos, -BURST_NANOS);
     while (!turns.isEmpty() && (debtNanos <= 0 || findLimit().isEmpty())) {
       Turn turn = turns.remove();
-      debtNanos = Math.min(debtNanos, 0) + Math.round(turn.sizeBytes() * 1e9 / limit);
-      turn.send().run();
+      grantedStartBytes = turn.startBytes();
+      if (turn.send().getAsBoolean()) {
+        debtNanos = Math.min(debtNanos, 0) + Math.round(turn.sizeBytes() * 1e9 / limit);
+      }
     }
     paidNanos = nowNanos + debtNanos;
-    if (!turns.isEmpty()) {
+    if (turns.isEmpty()) {
+      endBytesByHost.clear();
+    } else {
       timerLoop.schedule(Math.min(debtNanos, SAMPLE_INTERVAL_NANOS), this::grantTurns);
     }
   }

@@ -148,7 +148,7 @@ class FanOutTest {
     completeBarrier(true);
     assertThat(subscriber.messages).containsExactly(
         new ReadResponse.Subscribed(2, 2, InMemoryRecordSource.LEADER_EPOCH_ID, Optional.of(source.getVersion()),
-            true));
+            true, 0));
   }
 
   @Test

@@ -6,7 +6,7 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 
 /** Runs tasks on the test's thread, in the order of their deadlines. */
-final class VirtualTimeLoop implements EventLoop {
+public final class VirtualTimeLoop implements EventLoop {
   private record Task(long dueNanos, long sequence, Runnable action) {}
 
   private final PriorityQueue<Task> tasks =
@@ -14,7 +14,7 @@ final class VirtualTimeLoop implements EventLoop {
   private long nowNanos;
   private long nextSequence;
 
-  void runFor(Duration duration) {
+  public void runFor(Duration duration) {
     long endNanos = nowNanos + duration.toNanos();
     while (!tasks.isEmpty() && tasks.element().dueNanos() <= endNanos) {
       Task task = tasks.remove();

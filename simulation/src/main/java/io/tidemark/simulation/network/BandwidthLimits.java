@@ -22,6 +22,11 @@ public final class BandwidthLimits {
   /** Limits the total that a host sends, and the total that it receives. */
   public void limitHost(int hostId, double hostBytesPerSecond) {
     limitLink(hostId, ANY_HOST_ID, hostBytesPerSecond);
+    limitIngress(hostId, hostBytesPerSecond);
+  }
+
+  /** Limits the total that a host receives. */
+  public void limitIngress(int hostId, double hostBytesPerSecond) {
     limitLink(ANY_HOST_ID, hostId, hostBytesPerSecond);
   }
 

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
+import io.netty.util.NetUtil;
 import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;
@@ -96,6 +97,11 @@ final class SimulatedConnection implements Connection {
       sendClose("closed by the peer");
       handleClosed("closed locally");
     }
+  }
+
+  @Override
+  public String getPeerHost() {
+    return NetUtil.intToIpAddress(10 << 24 | getPeerHostId() & 0xFFFFFF);
   }
 
   int getPeerHostId() {

@@ -31,7 +31,7 @@ final class CheckedSubscription implements SubscriptionListener {
       // A peer makes the subscription striped on any link. Other nodes stand in for proxies.
       subscription
           .setPeerShares(Map.of(owner.random.drawElement(owner.context.cluster().getNodes()).getInfo().address(),
-              new PeerShare(Slots.getGroupMask(0), 1)));
+              new PeerShare(Slots.getGroupMask(0), 0, 1)));
     }
   }
 

@@ -35,13 +35,15 @@ abstract class StripedReadScenario extends LoadScenario {
     });
   }
 
-  /** Adds proxies, each with one reader behind an unlimited link, and runs until they know each other. */
-  final void addProxies(int proxyCount) {
+  /** Adds proxies, each with readers behind unlimited links, and runs until they know each other. */
+  final void addProxies(int proxyCount, int readersPerProxy, String cacheSize) {
     for (int index = 0; index < proxyCount; index++) {
       String rack = "readers-" + readers.size();
-      SimulatedProxy proxy = cluster.addProxy(rack, "64MiB");
+      SimulatedProxy proxy = cluster.addProxy(rack, cacheSize);
       limitLinks(proxy.getHostId());
-      readers.add(new TailReader(this, 0, ClientOptions.builder().rack(rack)));
+      for (int count = 0; count < readersPerProxy; count++) {
+        readers.add(new TailReader(this, 0, ClientOptions.builder().rack(rack)));
+      }
     }
     cluster.runFor(ofSeconds(4));
   }

@@ -25,7 +25,7 @@ class StripedReadTest extends StripedReadScenario {
 
   @Test
   void replicasSendOneCopyToAllProxiesAndReplaceOnlyAPausedOne() {
-    addProxies(8);
+    addProxies(8, 1, "64MiB");
     measureReads(700);
     ReadMeasurement steady = measureReads(200);
     assertThat(steady.getLagMillis(1)).isLessThan(20);

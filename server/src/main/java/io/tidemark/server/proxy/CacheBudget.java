@@ -1,0 +1,48 @@
+package io.tidemark.server.proxy;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/** The memory that the caches of all logs share. The oldest entry of any log is evicted first. */
+final class CacheBudget {
+  /** The heap objects of an entry, so that tiny entries are bounded in number. */
+  private static final int ENTRY_OVERHEAD_BYTES = 2 << 10;
+
+  private record Entry(Object owner, int sizeBytes, Runnable evict) {}
+
+  private final long capacityBytes;
+  private final Deque<Entry> entries = new ArrayDeque<>();
+  private long usedBytes;
+  private long reservedBytes;
+
+  CacheBudget(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  /** Charges an entry, and evicts the oldest ones while the capacity is exceeded. */
+  void addEntry(Object owner, int payloadBytes, Runnable evict) {
+    entries.add(new Entry(owner, payloadBytes + ENTRY_OVERHEAD_BYTES, evict));
+    usedBytes += payloadBytes + ENTRY_OVERHEAD_BYTES;
+    evictEntries();
+  }
+
+  /** Takes memory for another use, or returns it. A third of the capacity is always left to the entries. */
+  void changeReservation(long changeBytes) {
+    reservedBytes += changeBytes;
+    evictEntries();
+  }
+
+  /** Forgets the entries of an owner that releases them itself. */
+  void removeEntries(Object owner) {
+    entries.removeIf(entry -> entry.owner().equals(owner));
+    usedBytes = entries.stream().mapToLong(Entry::sizeBytes).sum();
+  }
+
+  private void evictEntries() {
+    while (usedBytes > Math.max(capacityBytes - reservedBytes, capacityBytes / 3)) {
+      Entry oldest = entries.remove();
+      usedBytes -= oldest.sizeBytes();
+      oldest.evict().run();
+    }
+  }
+}

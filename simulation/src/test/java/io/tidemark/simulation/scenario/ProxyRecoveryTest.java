@@ -1,0 +1,60 @@
+package io.tidemark.simulation.scenario;
+
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.simulation.cluster.SimulatedProxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Six proxies whose caches cover a fraction of a second. */
+@Tag("long")
+class ProxyRecoveryTest extends StripedReadScenario {
+  ProxyRecoveryTest() {
+    super(Environment.NETWORK_NAMESPACES);
+  }
+
+  @BeforeEach
+  void startProxies() {
+    addProxies(6, 1, "6MiB");
+    measureReads(300);
+  }
+
+  @Test
+  void proxyWithSlowLinksIsReplacedAlthoughItFillsEveryWindow() {
+    int slowHostId = cluster.getProxies().getFirst().getHostId();
+    cluster.getProxies()
+        .forEach(proxy -> cluster.getNetwork().getBandwidthLimits().limitLink(slowHostId, proxy.getHostId(), 0.3e6));
+
+    measureReads(1_200);
+
+    ReadMeasurement repaired = measureReads(500);
+    assertThat(repaired.getLagMillis(0.5)).isLessThan(50);
+    assertThat(repaired.replicaCopies()).as("only one backup reads each replaced slot").isLessThan(1.6);
+  }
+
+  @Test
+  void proxyBehindAllCachesCatchesUpWithoutMakingItsPeersFetchOldRecords() {
+    SimulatedProxy paused = cluster.getProxies().getFirst();
+    paused.pause();
+    runLoad(1, ofMillis(1_500));
+    List<Long> fetchedOffsets = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof LogRequest.Subscribe request && request.creditBytes() > 0 && cluster.getProxies()
+          .stream().anyMatch(proxy -> !proxy.equals(paused) && proxy.getHostId() == frame.senderId())) {
+        fetchedOffsets.add(request.fromOffset());
+      }
+    });
+
+    paused.start();
+    runLoad(0.2, ofMillis(1_000));
+    readers.forEach(TailReader::awaitEndOfLog);
+
+    assertThat(fetchedOffsets).isEmpty();
+    assertThat(readers.getFirst().servingNodeId).isEqualTo(paused.getHostId());
+  }
+}
