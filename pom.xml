@@ -44,6 +44,8 @@
     <!-- For modules with property tests or simulations, which take up to three times as long without C2. -->
     <test.jvm.cpu-bound.options>-XX:+UseParallelGC -Xms512m</test.jvm.cpu-bound.options>
     <test.excluded.tags>long</test.excluded.tags>
+    <!-- The forkCount of the two slowest modules: one test JVM per eight cores, and at least one. -->
+    <test.parallel.forks>0.125C</test.parallel.forks>
   </properties>
 
   <dependencyManagement>

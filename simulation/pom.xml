@@ -14,6 +14,7 @@
 
   <properties>
     <test.jvm.options>${test.jvm.cpu-bound.options}</test.jvm.options>
+    <forkCount>${test.parallel.forks}</forkCount>
   </properties>
 
   <dependencies>

@@ -1,5 +1,10 @@
 package io.tidemark.bench.fault;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.util.ArrayList;
+import java.net.SocketException;
+import java.net.DatagramSocket;
 import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalCluster;
@@ -29,7 +34,8 @@ public final class TemporaryCluster implements AutoCloseable {
   private static final int DEFAULT_FIRST_EPHEMERAL_PORT = 32_768;
   private static final int FIRST_UNPRIVILEGED_PORT = 1_024;
   private static final int CANDIDATE_PORT_COUNT = 2_768;
-  private static final int MAX_PORT_ATTEMPTS = 100;
+  private static final int MAX_PORT_ATTEMPTS = 1_000;
+  private static final Set<DatagramSocket> RESERVATIONS = ConcurrentHashMap.newKeySet();
 
   private final Path directory;
   private final ExitAction removal = new ExitAction(this::remove);
@@ -51,7 +57,10 @@ public final class TemporaryCluster implements AutoCloseable {
     return Files.isWritable(onDisk) ? onDisk : Path.of(System.getProperty("java.io.tmpdir"));
   }
 
-  /** Returns a base port from which the ports of {@code nodeCount} nodes are free now. */
+  /**
+   * Returns a base port from which the ports of {@code nodeCount} nodes are free now. No process gets one of them from
+   * this method again while this one runs, even when a node is down.
+   */
   public static int findFreeBasePort(int nodeCount) throws IOException {
     int portCount = nodeCount * ClusterOptions.PORTS_PER_NODE;
     // Below the ephemeral range, so that no outgoing connection takes the port of a killed node.
@@ -59,7 +68,7 @@ public final class TemporaryCluster implements AutoCloseable {
     int lastPort = firstPort + CANDIDATE_PORT_COUNT - 1;
     for (int attempt = 0; attempt < MAX_PORT_ATTEMPTS && firstPort + portCount < lastPort; attempt++) {
       int basePort = ThreadLocalRandom.current().nextInt(firstPort, lastPort - portCount);
-      if (IntStream.range(basePort, basePort + portCount).allMatch(TemporaryCluster::isPortFree)) {
+      if (reservePorts(basePort, portCount)) {
         return basePort;
       }
     }
@@ -140,6 +149,22 @@ public final class TemporaryCluster implements AutoCloseable {
     return Files.isReadable(EPHEMERAL_RANGE_FILE)
         ? Integer.parseInt(Files.readAllLines(EPHEMERAL_RANGE_FILE).getFirst().replaceFirst("\\s.*", ""))
         : DEFAULT_FIRST_EPHEMERAL_PORT;
+  }
+
+  /** A reservation is a UDP socket with the port's number, which the kernel releases when the process ends. */
+  private static boolean reservePorts(int basePort, int portCount) {
+    List<DatagramSocket> sockets = new ArrayList<>();
+    try {
+      for (int port = basePort; port < basePort + portCount; port++) {
+        sockets.add(new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      }
+      return IntStream.range(basePort, basePort + portCount).allMatch(TemporaryCluster::isPortFree)
+          && RESERVATIONS.addAll(sockets);
+    } catch (SocketException _) {
+      return false;
+    } finally {
+      sockets.stream().filter(socket -> !RESERVATIONS.contains(socket)).forEach(DatagramSocket::close);
+    }
   }
 
   private static boolean isPortFree(int port) {

@@ -1,5 +1,8 @@
 package io.tidemark.faulttests.cli;
 
+import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.fault.TemporaryCluster;
+import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.bench.cluster.LocalCluster;
@@ -30,9 +33,6 @@ final class TestCluster implements AutoCloseable {
 
   private static final Path LAUNCHER = Path.of(System.getProperty("tidemark.home"), "bin", "tidemark");
   /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
-  private static final int FIRST_PORT = 24_500;
-  private static final int PORTS_PER_CLUSTER = 15;
-  private static final int PORT_BLOCK_COUNT = 30;
   /** No process of these tests runs long enough for the optimizing compiler to pay off. */
   private static final Map<String, String> JVM_ENVIRONMENT =
       Map.of("TIDEMARK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2",
@@ -150,16 +150,10 @@ final class TestCluster implements AutoCloseable {
   }
 
   static int findBasePort() {
-    return new SplittableRandom().ints(100, 0, PORT_BLOCK_COUNT).map(block -> FIRST_PORT + block * PORTS_PER_CLUSTER)
-        .filter(port -> IntStream.range(port, port + PORTS_PER_CLUSTER).allMatch(TestCluster::isPortFree))
-        .findFirst().orElseThrow();
-  }
-
-  private static boolean isPortFree(int port) {
-    try (var _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
-      return true;
-    } catch (IOException _) {
-      return false;
+    try {
+      return TemporaryCluster.findFreeBasePort(ClusterOptions.DEFAULTS.nodeCount());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 }
