@@ -62,6 +62,16 @@ public record ArchiveKeys(String logName, String instance) {
     return getDirectory() + "restores/";
   }
 
+  /** Returns whether the cluster {@code clusterId} wrote this instance. */
+  public boolean isOfCluster(String clusterId) {
+    return instance.matches(Pattern.quote(clusterId) + "-\\d+-\\d+");
+  }
+
+  /** Returns the key of the {@link Retirement}. */
+  String getRetirementKey() {
+    return getDirectory() + "retired";
+  }
+
   /** {@code attemptId} is random, so that a late write of a failed attempt replaces nothing. */
   public String formatEntryKey(long lastIndex, long term, int level, long attemptId) {
     return getEntryDirectory() + formatName(lastIndex, term) + "-" + level + "-" + Long.toHexString(attemptId);

@@ -4,7 +4,9 @@ import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.core.state.DataEntries;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.record.RecordCursor;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -79,12 +81,35 @@ public final class ArchiveReader {
             entry -> entry.header().getEndOffset() <= fromOffset || visitor.test(entry)));
   }
 
+  /** Passes a cursor at each record from {@code fromOffset} on to {@code visitor}, until it returns false. */
+  public void visitRecords(Manifest manifest, long fromOffset, Predicate<RecordCursor> visitor) {
+    visitEntries(manifest, fromOffset, entry -> {
+      if (entry.header().recordCount() == 0) {
+        return true;
+      }
+      var cursor = new RecordCursor(DataEntries.retainBatches(entry, fromOffset).nioBuffer());
+      while (cursor.advance()) {
+        if (cursor.getOffset() >= fromOffset && !visitor.test(cursor)) {
+          return false;
+        }
+      }
+      return true;
+    });
+  }
+
   ObjectStore getStore() {
     return store;
   }
 
   Optional<Manifest> findManifest(ArchiveKeys keys) {
     return awaitResult(Manifest.readNewest(store, keys));
+  }
+
+  /** The result is also empty if the point was removed after a drill, or is in an earlier {@code archive-uri}. */
+  Optional<RestorePoint> findRestorePoint(Manifest manifest) {
+    return manifest.descriptor().initialSettings().archiveOrigin().isEmpty()
+        ? Optional.empty()
+        : awaitResult(ArchiveException.recoverMissing(RestorePoint.readPoint(store, manifest.descriptor())));
   }
 
   /** Returns the checkpoint before the segment that holds {@code offset}, or else before the last segment. */
@@ -138,11 +163,7 @@ public final class ArchiveReader {
     if (restored.keys().isLaterEpochOf(source.keys())) {
       return true;
     }
-    if (restored.descriptor().initialSettings().archiveOrigin().isEmpty()) {
-      return false;
-    }
-    RestorePoint point = awaitResult(RestorePoint.readPoint(store, restored.descriptor()));
-    return point.source().equals(source.keys())
-        && point.checkpoint().tail().getEndOffset() == source.getRange().endOffset();
+    return findRestorePoint(restored).filter(point -> point.source().equals(source.keys())
+        && point.checkpoint().tail().getEndOffset() == source.getRange().endOffset()).isPresent();
   }
 }

@@ -1,8 +1,11 @@
 package io.tidemark.archive;
 
+import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.ArchiveState;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -24,7 +27,13 @@ public final class GarbageCollector {
    * @param isOwnTerm tells whether a term is of this log's history; a discarded history or a copy of the cluster may
    *        have written objects here too
    */
-  public record Input(ArchiveTree tree, ArchiveState archive, String manifestName, LongPredicate isOwnTerm) {}
+  public record Input(ArchiveTree tree, ArchiveState archive, String manifestName, LongPredicate isOwnTerm,
+      LogDescriptor descriptor) {
+    /** An archive that was set later refers to no other instance. */
+    private boolean isRestored() {
+      return archive.epoch() == 0 && !descriptor.initialSettings().archiveOrigin().isEmpty();
+    }
+  }
 
   private final ObjectStore store;
   private final ArchiveKeys keys;
@@ -42,7 +51,11 @@ public final class GarbageCollector {
   public CompletableFuture<Void> sweepObjects(Input input) {
     return store.listNames(keys.getRestoreDirectory(), "", Integer.MAX_VALUE).thenCompose(pins -> {
       long pinnedIndex = ArchiveKeys.parseNames(pins).stream().mapToLong(ArchiveKeys.Name::first).max().orElse(0);
-      return deleteOrphans(input, pinnedIndex).thenCompose(_ -> deleteExpired(input, pinnedIndex));
+      return deleteOrphans(input, pinnedIndex).thenCompose(_ -> deleteExpired(input, keys, pinnedIndex))
+          .thenCompose(_ -> pins.isEmpty() && input.isRestored()
+              ? ArchiveException.recoverMissing(RestorePoint.resolveKey(store, input.descriptor()))
+                  .thenCompose(pointKey -> sweepSources(input, pointKey))
+              : CompletableFuture.completedFuture(null));
     }).thenCompose(_ -> deleteNames(keys.getManifestDirectory(), 0,
         name -> name.text().compareTo(input.manifestName()) < 0,
         name -> CompletableFuture.completedFuture(input.isOwnTerm().test(name.first()))));
@@ -59,11 +72,22 @@ public final class GarbageCollector {
         .thenRun(() -> sweptIndex = archivedIndex);
   }
 
-  private CompletableFuture<Void> deleteExpired(Input input, long pinnedIndex) {
+  /** Follows the chain of restores for as long as each source is retired and has no other successor. */
+  private CompletableFuture<Void> sweepSources(Input input, Optional<String> pointKey) {
+    if (pointKey.isEmpty()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    ArchiveKeys source = RestorePoint.parseSource(pointKey.get()).orElseThrow();
+    return Retirement.findExclusive(store, source, pointKey.get()).thenCompose(retirement -> retirement.isEmpty()
+        ? CompletableFuture.completedFuture(null)
+        : deleteExpired(input, source, 0).thenCompose(_ -> sweepSources(input, retirement.get().pointKey())));
+  }
+
+  private CompletableFuture<Void> deleteExpired(Input input, ArchiveKeys instance, long pinnedIndex) {
     return findExpiredIndex(input)
-        .thenCompose(expiredIndex -> deleteNames(keys.getEntryDirectory(), pinnedIndex + 1,
+        .thenCompose(expiredIndex -> deleteNames(instance.getEntryDirectory(), pinnedIndex + 1,
             name -> name.first() <= expiredIndex, _ -> CompletableFuture.completedFuture(true)))
-        .thenCompose(_ -> deleteNames(keys.getSnapshotDirectory(), 0,
+        .thenCompose(_ -> deleteNames(instance.getSnapshotDirectory(), 0,
             name -> name.first() < input.archive().expiredOffset(),
             name -> CompletableFuture.completedFuture(name.second() > pinnedIndex)));
   }

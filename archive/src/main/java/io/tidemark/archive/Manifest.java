@@ -6,7 +6,6 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
-import io.tidemark.protocol.model.Grant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
  * @param deleted whether the entries include the deletion of the log
  */
 public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveRef> roots, long floorOffset,
-    List<Long> snapshotIds, long timeMillis, List<Grant> grants, boolean deleted) {
+    List<Long> snapshotIds, long timeMillis, ArchivedAccess access, boolean deleted) {
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
   /** Returns the newest manifest of an instance, if it has one. */

@@ -47,14 +47,19 @@ public final class AccessAdmin {
    * @param validity empty for a token that is valid until it is revoked
    */
   public NewToken createToken(String user, Optional<Duration> validity) {
+    String token = Tokens.generateToken();
+    String hash = Tokens.computeHash(token);
+    importToken(user, hash, validity);
+    return new NewToken(Tokens.getTokenId(hash), token);
+  }
+
+  /** Like {@link #createToken}, for an existing token of which only the hash is known. */
+  public void importToken(String user, String hash, Optional<Duration> validity) {
     if (validity.isPresent() && validity.get().toMillis() <= 0) {
       throw new IllegalArgumentException("validity=" + validity.get() + " must be at least 1 ms");
     }
-    String token = Tokens.generateToken();
-    String hash = Tokens.computeHash(token);
     commitChange(new AccessChange.AddToken(Names.requireValidName("user name", user), hash,
         validity.map(Duration::toMillis).orElse(0L)));
-    return new NewToken(Tokens.getTokenId(hash), token);
   }
 
   /** Revokes a token, also for the connections that it has opened. */

@@ -89,7 +89,7 @@ class OutboxRelayTest {
     statement.execute("COMMIT");
   }
 
-  private static long countRows(Statement statement) throws SQLException {
+  static long countRows(Statement statement) throws SQLException {
     try (ResultSet result = statement.executeQuery("SELECT count(*) FROM outbox")) {
       return result.getLong(1);
     }

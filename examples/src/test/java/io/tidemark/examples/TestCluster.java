@@ -52,9 +52,17 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster() throws IOException {
-    Integer basePort = Integer.getInteger("tidemark.base-port");
-    cluster.start(new ClusterOptions(CLUSTER_SIZE, CLUSTER_SIZE,
-        basePort != null ? basePort : TemporaryCluster.findFreeBasePort(CLUSTER_SIZE), Map.of()), false, TIMEOUT);
+    this(CLUSTER_SIZE, Map.of(),
+        Integer.getInteger("tidemark.base-port", TemporaryCluster.findFreeBasePort(CLUSTER_SIZE)));
+  }
+
+  /** Starts a cluster for one test. */
+  TestCluster(int nodeCount, Map<String, String> settings) throws IOException {
+    this(nodeCount, settings, TemporaryCluster.findFreeBasePort(nodeCount));
+  }
+
+  private TestCluster(int nodeCount, Map<String, String> settings, int basePort) throws IOException {
+    cluster.start(new ClusterOptions(nodeCount, CLUSTER_SIZE, basePort, settings), false, TIMEOUT);
     bootstrap = cluster.getCluster().getBootstrap();
     client = TidemarkClient.connect(bootstrap);
     admin = client.getAdmin();
@@ -62,6 +70,22 @@ final class TestCluster implements AutoCloseable {
 
   String createLog() {
     return admin.createLog("log-" + ++logCount).name();
+  }
+
+  void killNodes() throws IOException {
+    for (LocalNode node : cluster.getCluster().getNodes()) {
+      node.kill();
+    }
+  }
+
+  /** Runs {@code tidemark} against this cluster, and expects it to succeed. */
+  void runCommand(String... arguments) throws IOException, InterruptedException {
+    var builder = new ProcessBuilder(System.getProperty("tidemark.home") + "/bin/tidemark").redirectErrorStream(true);
+    builder.command().addAll(List.of(arguments));
+    builder.environment().putAll(Map.of("TIDEMARK_BOOTSTRAP", bootstrap, "TIDEMARK_AUTO_BUILD", "false"));
+    Process process = builder.start();
+    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
   }
 
   /** Kills the log's leader, starts it again, and returns once all replicas are active. */

@@ -55,7 +55,7 @@ public final class Node {
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
     router = new RequestRouter(replicas, metadata);
     services.archives().setGrantSource(new ArchiveResources.GrantSource(metadata.getAccessStore()::getVersion,
-        metadata.getAccessStore()::listGrantsOn));
+        metadata.getAccessStore()::describeAccess));
     network = environment.network();
     security = new NodeSecurity(config, network, metadata.getAccessStore(), router.createMetadataPort(),
         services.resources(), services.clock()::getTimeMillis);

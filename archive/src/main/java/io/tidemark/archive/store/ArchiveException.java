@@ -1,6 +1,8 @@
 package io.tidemark.archive.store;
 
 import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
 /** A failed operation on an archive. Its message names the object, and holds no credentials. */
@@ -31,6 +33,13 @@ public final class ArchiveException extends RuntimeException {
   /** Returns the exception that failed a future. */
   public static Throwable unwrapCause(Throwable error) {
     return error instanceof CompletionException && error.getCause() != null ? error.getCause() : error;
+  }
+
+  /** Turns the failure for a missing object into an empty result. */
+  public static <T> CompletableFuture<Optional<T>> recoverMissing(CompletableFuture<T> read) {
+    return read.thenApply(Optional::of).exceptionallyCompose(error -> hasKind(error, Kind.MISSING)
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : CompletableFuture.failedFuture(error));
   }
 
   /** Returns whether a future failed for the reason {@code expectedKind}. */

@@ -4,12 +4,14 @@ import io.tidemark.api.Results;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.Manifest;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.Formats;
+import io.tidemark.client.AccessAdmin;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.core.retention.PendingRestore;
@@ -21,6 +23,7 @@ import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogSettings;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -81,7 +84,7 @@ public final class RestoreCommands {
       for (int index = 0; index < restores.size(); index++) {
         printRestore(manifests.get(index).keys(), restores.get(index));
       }
-      return manifests.getFirst().grants();
+      return manifests.getFirst().access().grants();
     }
 
     /** Returns the manifest of an unpartitioned log, or those of all partitions, whose log ids are consecutive. */
@@ -149,8 +152,19 @@ public final class RestoreCommands {
   public static final class RestoreCluster extends RestoreCommand {
     @Override
     protected void run(TidemarkClient client) {
-      Set<String> existingNames = listExistingNames(client);
-      archive.useArchive(reader -> archive.listManifests(reader, reader.listLogNames()).stream()
+      archive.useArchive(reader -> {
+        List<String> names = selectLogNames(listExistingNames(client), reader);
+        // A repetition skips the logs that exist, so their grants and tokens come first.
+        restoreAccess(client.getAccess(), names.stream()
+            .map(name -> reader.selectManifest(listFirstNames(name), archive.getInstance()).access()).toList());
+        names.forEach(name -> restoreLog(client, reader, name, Long.MAX_VALUE));
+      });
+    }
+
+    /** Prints the logs that it omits. */
+    private List<String> selectLogNames(Set<String> existingNames, ArchiveReader reader) {
+      List<String> names = new ArrayList<>();
+      archive.listManifests(reader, reader.listLogNames()).stream()
           .map(manifest -> Partitions.getLogName(manifest.keys().logName())).distinct().forEach(name -> {
             if (existingNames.contains(name)) {
               getOutput().printResult(Results.createLogResult(name).put("restored", false),
@@ -159,9 +173,21 @@ public final class RestoreCommands {
               getOutput().printResult(Results.createLogResult(name).put("restored", false).put("deleted", true),
                   "Skipped log " + name + ", which was deleted; 'log restore' brings it back.");
             } else {
-              restoreLog(client, reader, name, Long.MAX_VALUE).forEach(client.getAccess()::addGrant);
+              names.add(name);
             }
-          }));
+          });
+      return names;
+    }
+
+    private static void restoreAccess(AccessAdmin admin, List<ArchivedAccess> accesses) {
+      accesses.stream().flatMap(access -> access.grants().stream()).distinct().forEach(admin::addGrant);
+      for (ArchivedAccess.Token token : ArchivedAccess.listAgreedTokens(accesses)) {
+        Optional<Duration> validity = Optional.of(token.expiresMillis()).filter(millis -> millis != 0)
+            .map(millis -> Duration.ofMillis(millis - System.currentTimeMillis()));
+        if (validity.map(Duration::isPositive).orElse(true)) {
+          admin.importToken(token.user(), token.hash(), validity);
+        }
+      }
     }
   }
 }

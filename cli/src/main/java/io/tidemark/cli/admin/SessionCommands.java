@@ -23,9 +23,10 @@ public final class SessionCommands {
     @Override
     protected void run(TidemarkClient client) {
       getOutput().printList(client.getAdmin().listSessions(logName), JsonObject::fromRecord,
-          new Table("NAME", "STATE", "LAST NUMBER", "OWNER"),
+          new Table("NAME", "STATE", "LAST NUMBER", "ARCHIVED", "OWNER"),
           (table, session) -> table.addRow(session.name(), session.open() ? "open" : "closed",
-              session.lastNumber().map(String::valueOf).orElse(""), session.owner()));
+              session.lastNumber().map(String::valueOf).orElse(""),
+              session.lastArchivedNumber().map(String::valueOf).orElse(""), session.owner()));
     }
   }
 

@@ -1,19 +1,19 @@
 package io.tidemark.cli.stream;
 
 import io.tidemark.api.JsonObject;
+import io.tidemark.api.Results;
 import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.Retirement;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.FilterOptions;
 import io.tidemark.client.LogRecord;
-import io.tidemark.core.log.Entry;
-import io.tidemark.core.state.DataEntries;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
-import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.protocol.record.RecordMatcher;
 import java.util.List;
 import java.util.Objects;
@@ -24,8 +24,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tidemark archive}. */
-@Command(name = "archive", description = "Verify and read an archive, without a cluster.",
-    subcommands = {ArchiveCommands.Verify.class, ArchiveCommands.Read.class})
+@Command(name = "archive", description = "Verify, read and maintain an archive, without a cluster.",
+    subcommands = {ArchiveCommands.Verify.class, ArchiveCommands.Read.class, ArchiveCommands.Retire.class})
 public final class ArchiveCommands {
   private ArchiveCommands() {}
 
@@ -95,24 +95,44 @@ public final class ArchiveCommands {
               "offset " + startOffset + " is outside the archived offsets [" + manifest.floorOffset() + ", " + endOffset
                   + "]");
         }
-        reader.visitEntries(manifest, startOffset, entry -> {
-          if (entry.header().recordCount() > 0) {
-            printRecords(entry, startOffset, matcher, printer);
+        reader.visitRecords(manifest, startOffset, cursor -> {
+          if (remainingCount > 0 && matcher.test(cursor)) {
+            printer.printRecord(new LogRecord(cursor.getOffset(), cursor.getTimestamp(), cursor.copyKey(),
+                cursor.copyValue(), cursor.copyHeaders()), "");
+            remainingCount--;
           }
           return remainingCount > 0;
         });
       });
     }
+  }
 
-    private void printRecords(Entry entry, long startOffset, RecordMatcher matcher, RecordPrinter printer) {
-      var cursor = new RecordCursor(DataEntries.retainBatches(entry, startOffset).nioBuffer());
-      while (remainingCount > 0 && cursor.advance()) {
-        if (cursor.getOffset() >= startOffset && matcher.test(cursor)) {
-          printer.printRecord(new LogRecord(cursor.getOffset(), cursor.getTimestamp(), cursor.copyKey(),
-              cursor.copyValue(), cursor.copyHeaders()), "");
-          remainingCount--;
+  @Command(name = "retire", description = "Declare that a lost cluster will never run again. The logs that were "
+      + "restored from it then also delete its objects when their floors pass them. This cannot be undone.")
+  static final class Retire extends BaseCommand {
+    @Parameters(paramLabel = "CLUSTER_ID", description = "The lost cluster's id, with which its instances begin.")
+    private String clusterId = "";
+
+    @Mixin
+    private ArchiveOptions archive = new ArchiveOptions();
+
+    @Override
+    protected void run() {
+      archive.useArchive(reader -> {
+        List<Manifest> sources = archive.listManifests(reader, reader.listLogNames()).stream()
+            .filter(source -> source.keys().isOfCluster(clusterId) && Retirement.hasSuccessor(reader, source.keys()))
+            .toList();
+        if (sources.isEmpty()) {
+          throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive has no instance of cluster "
+              + Names.quote(clusterId) + " from which a log was restored; 'archive verify' lists the instances");
         }
-      }
+        for (Manifest source : sources) {
+          Retirement.retireInstance(reader, source);
+          getOutput().printResult(
+              Results.createLogResult(source.keys().logName()).put("instance", source.keys().instance()),
+              "Retired instance " + source.keys().instance() + " of log " + source.keys().logName() + ".");
+        }
+      });
     }
   }
 }

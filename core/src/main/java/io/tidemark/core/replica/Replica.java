@@ -98,7 +98,7 @@ public final class Replica {
 
   /** Returns one page of the applied named sessions. */
   public SessionResponse.SessionList listSessions(String afterName) {
-    return new SessionResponse.SessionList(state.getSessions().listSessions(afterName));
+    return new SessionResponse.SessionList(state.getSessions().listSessions(afterName, state.getArchivedOffset()));
   }
 
   /** Returns the applied state for lookups by time; empty before format 3. Do not keep it either. */

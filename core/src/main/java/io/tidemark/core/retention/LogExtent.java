@@ -21,6 +21,13 @@ public record LogExtent(SegmentTable segments, LogTail end) {
     return end.getEndOffset();
   }
 
+  /** Returns an extent whose estimates for {@code offset} include the records below the segments. */
+  LogExtent extendToOffset(long offset, long firstOffset) {
+    return offset >= segments.getFirstStart().getEndOffset() || segments.getFirstStart().getIndex() == 0
+        ? this
+        : new LogExtent(new SegmentTable(List.of(LogTail.createEmpty(firstOffset), segments.getFirstStart())), end);
+  }
+
   /** Returns the first segment that a floor at {@code offset} keeps. */
   public LogTail findSegmentStart(long offset) {
     return segments.getStarts().get(segments.findSegment(offset));

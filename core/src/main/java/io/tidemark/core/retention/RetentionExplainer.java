@@ -127,7 +127,10 @@ public final class RetentionExplainer {
   }
 
   private ConsumerInfo describeConsumer(ConsumerRecord consumer) {
-    return consumer.describeWithLag(extent, estimateLagMillis(consumer.getCheckpointOffset()));
+    long offset = consumer.getCheckpointOffset();
+    return consumer.describeWithLag(
+        data.archive.isPresent() ? extent.extendToOffset(offset, data.descriptor.firstOffset()) : extent,
+        estimateLagMillis(offset));
   }
 
   /** Returns the age of the record at {@code offset}, or 0 if there is none yet. */

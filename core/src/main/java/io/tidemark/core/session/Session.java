@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.model.SessionInfo;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -41,6 +42,9 @@ final class Session {
   private long lastUseOffset;
   private SequenceRanges numbers;
   private List<BatchRefusals> refusals;
+  /** Not part of the image; without them, the last archived number is only lower. */
+  private List<SequenceRanges.Run> sampledRuns = List.of();
+
   /** 0 until its first use. */
   private long nameDigest;
 
@@ -66,9 +70,20 @@ final class Session {
         Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted, refusals);
   }
 
-  SessionInfo toInfo() {
+  /** {@code archivedOffset} is 0 if nothing is archived. */
+  SessionInfo toInfo(long archivedOffset) {
     return new SessionInfo(name, sessionId, owner, !fenced,
-        Optional.of(lastNumber).filter(number -> number != LogRequest.NO_NUMBER));
+        Optional.of(lastNumber).filter(number -> number != LogRequest.NO_NUMBER),
+        Stream.concat(sampledRuns.stream(), numbers.runs().stream()).filter(run -> run.lastOffset() < archivedOffset)
+            .map(SequenceRanges.Run::lastNumber).max(Comparator.naturalOrder()));
+  }
+
+  /** Keeps the newest run once the previous sample is archived, because {@link #numbers} soon merges it. */
+  void sampleNumbers(long archivedOffset) {
+    if (!numbers.runs().isEmpty() && (sampledRuns.isEmpty() || sampledRuns.getLast().lastOffset() < archivedOffset)) {
+      sampledRuns = List.of(sampledRuns.isEmpty() ? numbers.runs().getFirst() : sampledRuns.getLast(),
+          numbers.runs().getLast());
+    }
   }
 
   long getSessionId() {

@@ -130,9 +130,14 @@ public final class SessionTable {
   }
 
   /** Returns the current sessions of the first names after {@code afterName}. */
-  public List<SessionInfo> listSessions(String afterName) {
-    return sessionsByName.tailMap(afterName, false).values().stream().limit(MAX_LISTED_SESSIONS).map(Session::toInfo)
-        .toList();
+  public List<SessionInfo> listSessions(String afterName, long archivedOffset) {
+    return sessionsByName.tailMap(afterName, false).values().stream().limit(MAX_LISTED_SESSIONS)
+        .map(session -> session.toInfo(archivedOffset)).toList();
+  }
+
+  /** Call it when the archived offset has moved. */
+  public void sampleNumbers(long archivedOffset) {
+    sessionsByName.values().forEach(session -> session.sampleNumbers(archivedOffset));
   }
 
   /** Data entries store the result, so the function is a disk format. */
@@ -222,7 +227,7 @@ public final class SessionTable {
           + (session == null ? " does not exist" : " has id " + session.getSessionId() + ", not " + command.sessionId())
           + "; see 'tidemark session list'");
     }
-    var response = new Response.SessionDeleted(session.toInfo(), 0);
+    var response = new Response.SessionDeleted(session.toInfo(0), 0);
     sessionsByName.remove(command.name());
     // Replaced sessions are marked too, because decode() takes the last unmarked session of a name as its current one.
     sessionsById.values().stream().filter(other -> other.getName().equals(command.name()))

@@ -148,6 +148,12 @@ public final class LogState implements StateMachine {
     return retention.exceedsBudget(segments, entryBytes);
   }
 
+  /** Returns the end of the archived records, or 0 if there are none. */
+  public long getArchivedOffset() {
+    return retention.findArchive().filter(archive -> !archive.roots().isEmpty())
+        .map(archive -> archive.archived().offset()).orElse(0L);
+  }
+
   @Override
   public boolean allowsClockStep(long fromMillis, long toMillis) {
     return times != null && times.clockSteps().allowsStep(fromMillis, toMillis);
@@ -168,7 +174,11 @@ public final class LogState implements StateMachine {
       }
       case CLIENT_COMMAND -> applyClientCommand(entry.header(), CONTROL_CODEC.decode(entry.slicePayload()));
       case LEADER_COMMAND -> {
+        long archivedOffset = getArchivedOffset();
         Response result = retention.applyLeaderCommand(entry.header(), entry.slicePayload());
+        if (getArchivedOffset() > archivedOffset) {
+          sessions.sampleNumbers(getArchivedOffset());
+        }
         trimsAndSessions.cacheResponse(RetentionState.findRequestToken(entry.slicePayload()), result,
             entry.header().index());
         yield result;

@@ -182,7 +182,7 @@ class SessionTableTest {
     applyCommand(new SessionCommand.DeleteSession("outbox", "retired", sessionId));
     table = SessionTable.decode(table.captureState().get());
 
-    assertThat(table.listSessions("")).isEmpty();
+    assertThat(table.listSessions("", 0)).isEmpty();
     assertThat(openSession("outbox", 8).lastNumber()).isEqualTo(LogRequest.NO_NUMBER);
     assertThat(checkBatch(sessionId, 0)).isEqualTo(new SessionResponse.Appended(12));
     assertRefused(checkBatch(sessionId, 1), ErrorCode.SESSION_FENCED);
@@ -196,7 +196,7 @@ class SessionTableTest {
     applyCommand(new SessionCommand.DeleteSession("outbox", "retired", 0));
     applyCommand(new SessionCommand.CloseSession(sessionId, 8));
 
-    assertThat(SessionTable.decode(table.captureState().get()).listSessions("")).isEmpty();
+    assertThat(SessionTable.decode(table.captureState().get()).listSessions("", 0)).isEmpty();
   }
 
   @Test
@@ -216,6 +216,26 @@ class SessionTableTest {
   private Response applyCommand(SessionCommand command) {
     EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
     return table.applyCommand(entry, 0, "alice", command, 1024, FormatVersion.CURRENT);
+  }
+
+  @Test
+  void lastArchivedNumberFollowsTheArchiveAlthoughOldRunsAreMerged() {
+    long sessionId = openSession("outbox", 7).sessionId();
+    for (long number = 0; number < 10_000; number++) {
+      // Another session takes every second offset, and each upload ends 30 records behind the log.
+      table.recordNumbers(sessionId, number, 2 * number, 1, false, 0);
+      table.recordBatch(sessionId, number, number, 2 * number);
+      if (number % 100 == 0 && number > 0) {
+        long archivedOffset = 2 * (number - 30);
+        table.sampleNumbers(archivedOffset);
+        assertThat(table.listSessions("", archivedOffset).getFirst().lastArchivedNumber().orElseThrow())
+            .isBetween(number - 100, number - 31);
+      }
+    }
+
+    assertThat(table.listSessions("", 0).getFirst().lastArchivedNumber()).isEmpty();
+    assertThat(table.listSessions("", 19_998).getFirst().lastArchivedNumber()).contains(9_998L);
+    assertThat(table.listSessions("", 19_999).getFirst().lastArchivedNumber()).contains(9_999L);
   }
 
   private SessionResponse.SessionOpened openSession(String name, long token) {

@@ -17,7 +17,8 @@ import java.util.function.Consumer;
  * Records the histories of a local cluster under faults.
  *
  * @param outputDirectory receives the histories and the nodes' logs; the nodes' data is in it until the run ends
- * @param options with more than five nodes, replicas move between the faults
+ * @param options with more than five nodes, replicas move between the faults; with one directory as
+ *        {@code archive-roots}, the logs are archived there
  */
 record LocalRun(Path outputDirectory, ClusterOptions options, int logCount, long seed, Duration duration,
     int recordsPerSecond, List<FaultKind> kinds, Consumer<String> progress) {
@@ -46,7 +47,8 @@ record LocalRun(Path outputDirectory, ClusterOptions options, int logCount, long
       cluster.start(options.withSettings(settings), true, START_TIMEOUT);
       try {
         Workload workload = new Workload(cluster.getCluster().getBootstrap(),
-            cluster.getCluster().loadAdminCredentials(), "faults", recordsPerSecond, seed, START_TIMEOUT, false);
+            cluster.getCluster().loadAdminCredentials(), "faults", recordsPerSecond, seed, START_TIMEOUT, false,
+            settings.getOrDefault("archive-roots", ""));
         if (kinds.stream().anyMatch(FaultKind::isPowerLoss)) {
           moveToLoopDisks(cluster.getCluster(), disks, workload);
         }

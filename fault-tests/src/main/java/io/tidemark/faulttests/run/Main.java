@@ -81,7 +81,7 @@ public final class Main {
           paramLabel = "DURATION", description = "How long the cluster may take to recover.") Duration finalTimeout)
       throws IOException, InterruptedException {
     Workload workload = new Workload(bootstrap, credentials.loadCredentials(Optional.empty()),
-        "faults-" + System.currentTimeMillis(), load.getRecordsPerSecond(), load.seed, finalTimeout, false);
+        "faults-" + System.currentTimeMillis(), load.getRecordsPerSecond(), load.seed, finalTimeout, false, "");
     try (Recording recording = new Recording(file, load.getLogCount())) {
       recording.startLoad(workload, Map.of(), false);
       System.out.println("recording " + recording.getLogNames());

@@ -146,6 +146,9 @@ final class Recorder {
       steps.put("fetch of snapshots",
           () -> client.listSnapshots().forEach(snapshot -> client.fetchSnapshot(snapshot, false)));
       steps.put("read of decisions", () -> client.readDecisions(1));
+      if (!workload.archiveUri().isEmpty()) {
+        steps.put("read of the archive", new ArchiveReadback(client, workload.archiveUri())::readArchive);
+      }
       for (Map.Entry<String, Runnable> step : steps.entrySet()) {
         retryUntil(deadlineNanos, client, step.getKey(), step.getValue());
       }

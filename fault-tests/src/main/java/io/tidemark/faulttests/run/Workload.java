@@ -4,6 +4,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.transport.Credentials;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -12,9 +13,10 @@ import java.util.Map;
  * @param logName a log that the recorder creates
  * @param finalTimeout how long the cluster may take to serve before the load starts and after it stops
  * @param quiet whether the load pauses every few seconds, so that the log sleeps
+ * @param archiveUri a directory as the log's archive, or empty
  */
 record Workload(String bootstrap, Credentials credentials, String logName, int recordsPerSecond, long seed,
-    Duration finalTimeout, boolean quiet) {
+    Duration finalTimeout, boolean quiet, String archiveUri) {
   /** The kind of snapshot that the log requires for a cut. */
   static final String REQUIRED_KIND = "ledger";
   /** A kind that is published too, and must not permit a cut. */
@@ -32,7 +34,7 @@ record Workload(String bootstrap, Credentials credentials, String logName, int r
     boolean isQuiet = index % 2 == 1;
     return new Workload(bootstrap, credentials, logName + "-" + index,
         isQuiet ? Math.min(recordsPerSecond, QUIET_RECORDS_PER_SECOND) : recordsPerSecond, seed * 1_000 + index,
-        finalTimeout, isQuiet);
+        finalTimeout, isQuiet, archiveUri);
   }
 
   /** Returns whether the load pauses at this time of the history. */
@@ -53,7 +55,13 @@ record Workload(String bootstrap, Credentials credentials, String logName, int r
   }
 
   Map<String, String> getLogSettings() {
-    return Map.of("max-bytes", Long.toString(getBudgetBytes()), "retain-bytes", Long.toString(getBudgetBytes() * 2 / 5),
-        "snapshot-kinds", REQUIRED_KIND);
+    Map<String, String> settings = new HashMap<>(Map.of("max-bytes", Long.toString(getBudgetBytes()), "retain-bytes",
+        Long.toString(getBudgetBytes() * 2 / 5), "snapshot-kinds", REQUIRED_KIND));
+    if (!archiveUri.isEmpty()) {
+      // The disks keep half a second of records, so most readers cross the local floor.
+      settings.putAll(Map.of("archive-uri", archiveUri, "archive-interval", "200ms", "archive-retain", "5s",
+          "retain-bytes", Long.toString(getBudgetBytes() / 20)));
+    }
+    return settings;
   }
 }

@@ -18,7 +18,9 @@ import io.tidemark.client.Projection;
 import io.tidemark.client.ProjectionOptions;
 import io.tidemark.client.ProjectionRunner;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.Tokens;
 import io.tidemark.transport.tls.TlsContext;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -142,7 +144,8 @@ class ArchiveIT {
           .anyMatch(manifest -> ArchiveVerifier.verifyInstance(reader, manifest).decisionCount() == 70));
       original.runCommand("access grant auditor read *").expectSuccess();
       waitUntil(() -> Stream.of("orders:0", "orders:1")
-          .allMatch(name -> reader.listManifests(name).stream().anyMatch(manifest -> !manifest.grants().isEmpty())));
+          .allMatch(
+              name -> reader.listManifests(name).stream().anyMatch(manifest -> !manifest.access().grants().isEmpty())));
     }
 
     try (var restored = new TestCluster(options)) {
@@ -152,6 +155,48 @@ class ArchiveIT {
       assertThat(restored.runCommand("access list --json").expectObject().path("log_pattern").asString())
           .isEqualTo(LOG_NAME);
       assertThat(restored.runCommand("retention export orders:0").expectObjects()).hasSize(71);
+    }
+  }
+
+  @Test
+  void tokensSurviveARestoreAndARetiredClustersObjectsExpire(@TempDir Path directory) throws IOException {
+    String uri = directory.toUri().toString();
+    String options =
+        "--tls --nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort();
+    String token;
+    try (var original = new TestCluster(options); var stores = new ObjectStores(new S3Options("", "", "", ""))) {
+      original.runCommand("log create orders --set archive-interval=100ms --set segment-bytes=64KiB --set "
+          + "snapshot-policy=none --set archive-uri=" + uri).expectSuccess();
+      original.runCommand((PADDING + "\n").repeat(500).getBytes(UTF_8), "append orders").expectSuccess();
+      original.runCommand("access grant auditor read orders").expectSuccess();
+      String revokedId = original.runCommand("token create auditor --json").expectObject().path("token_id").asString();
+      original.runCommand("token revoke", revokedId).expectSuccess();
+      token = original.runCommand("token create auditor --json").expectObject().path("token").asString();
+      var reader = new ArchiveReader(stores.openStore(uri));
+      waitUntil(
+          () -> reader.listManifests(LOG_NAME).stream().anyMatch(manifest -> manifest.getRange().endOffset() == 500
+              && manifest.access().tokens().stream().anyMatch(kept -> kept.hash().equals(Tokens.computeHash(token)))));
+    }
+
+    try (var restored = new TestCluster(options); var stores = new ObjectStores(new S3Options("", "", "", ""))) {
+      String instance = restored.runCommand("cluster restore --json --reason fire --uri", uri).expectObject()
+          .path("instance").asString();
+      assertThat(restored.runCommand("token list --json").expectObject().path("token_id").asString())
+          .isEqualTo(Tokens.getTokenId(Tokens.computeHash(token)));
+
+      File sourceEntries = directory.resolve(LOG_NAME).resolve(instance).resolve("entries").toFile();
+      int objectCount = sourceEntries.list().length;
+      restored.runCommand("retention trim orders --to 400").expectSuccess();
+      var reader = new ArchiveReader(stores.openStore(uri));
+      waitUntil(() -> reader.listManifests(LOG_NAME).stream().anyMatch(manifest -> manifest.floorOffset() == 400));
+      assertThat(sourceEntries.list()).hasSize(objectCount);
+      restored.runCommand("archive retire other --json --uri", uri).expectError("UNKNOWN_LOG");
+      restored.runCommand("archive retire", instance.replaceFirst("-\\d+-\\d+$", ""), "--uri", uri).expectSuccess();
+      restored.runCommand("x\n".getBytes(UTF_8), "append orders").expectSuccess();
+
+      waitUntil(() -> sourceEntries.list().length < objectCount);
+      assertThat(restored.runCommand("archive verify --json --uri", uri).expectObjects()).hasSize(1);
+      assertThat(restored.runCommand("read orders --json").expectObjects()).hasSize(101);
     }
   }
 

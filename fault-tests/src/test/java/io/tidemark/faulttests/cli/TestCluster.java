@@ -1,16 +1,14 @@
 package io.tidemark.faulttests.cli;
 
-import io.tidemark.bench.cluster.ClusterOptions;
-import io.tidemark.bench.fault.TemporaryCluster;
-import java.io.UncheckedIOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.bench.cluster.ClusterOptions;
 import io.tidemark.bench.cluster.LocalCluster;
+import io.tidemark.bench.fault.TemporaryCluster;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.TidemarkClient;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.ParameterContext;

@@ -149,7 +149,8 @@ final class RetentionCluster implements AutoCloseable {
   @Override
   public void close() throws IOException {
     client.close();
-    Path logDirectory = Files.createDirectories(Path.of("target", "retention-node-logs", String.valueOf(ProcessHandle.current().pid())));
+    Path logDirectory = Files
+        .createDirectories(Path.of("target", "retention-node-logs", String.valueOf(ProcessHandle.current().pid())));
     for (LocalNode node : getNodes()) {
       Files.copy(node.getLogFile(), logDirectory.resolve("node-" + node.getNodeId() + ".log"),
           StandardCopyOption.REPLACE_EXISTING);

@@ -55,7 +55,7 @@ class ProcessFaultsIT {
         List.of(FaultKind.POWER_LOSS_ONE, FaultKind.POWER_LOSS_ALL));
   }
 
-  private static void checkRun(Path directory, ClusterOptions options, int logCount, List<FaultKind> kinds)
+  static void checkRun(Path directory, ClusterOptions options, int logCount, List<FaultKind> kinds)
       throws Exception {
     List<String> progress = new ArrayList<>();
     LocalRun run = new LocalRun(directory, options, logCount, 1, Duration.ofSeconds(30), 500, kinds, progress::add);

@@ -94,7 +94,8 @@ final class ArchiveCleaner {
     archive.runOnTree(tree -> {
       collector = collector != null ? collector : new GarbageCollector(tree.store(), archive.getKeys(), startIndex);
       return collector
-          .sweepObjects(new GarbageCollector.Input(tree, archive.findState().orElseThrow(), manifestName, isOwnTerm));
+          .sweepObjects(new GarbageCollector.Input(tree, archive.findState().orElseThrow(), manifestName, isOwnTerm,
+              replica.context().descriptor()));
     }, _ -> sweeping = false, failure -> {
       sweeping = false;
       unsweptManifestName = Objects.requireNonNullElse(unsweptManifestName, manifestName);

@@ -1,6 +1,7 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.IdentifiedStore;
 import io.tidemark.archive.IndexExtension;
 import io.tidemark.archive.Manifest;
@@ -17,7 +18,6 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.ArchiveRef;
-import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.runtime.ArchiveResources;
 import io.tidemark.server.runtime.Deadlines;
@@ -28,7 +28,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -72,7 +71,7 @@ final class ArchiveCoordinator {
   private long commitRetryNanos;
   private OptionalLong firstFailureNanos = OptionalLong.empty();
   private boolean problemReported;
-  private List<Grant> grants = List.of();
+  private ArchivedAccess access = ArchivedAccess.EMPTY;
   private long grantVersion;
   private long grantCheckNanos;
 
@@ -169,9 +168,9 @@ final class ArchiveCoordinator {
     long version = source.getVersion().getAsLong();
     if (version != grantVersion && !committing) {
       grantVersion = version;
-      List<Grant> current = source.listGrants().apply(replica.context().descriptor().name());
-      if (!Set.copyOf(current).equals(Set.copyOf(grants))) {
-        grants = current;
+      ArchivedAccess current = source.describeAccess().apply(replica.context().descriptor().name());
+      if (!current.hasSameContent(access)) {
+        access = current;
         markDue(replica.getVisibleTail().getIndex());
       }
     }
@@ -253,7 +252,7 @@ final class ArchiveCoordinator {
     List<Long> snapshotIds = listPlannedSnapshots().stream().map(SnapshotInfo::snapshotId).toList();
     boolean closes = objects.getLast().range().lastIndex() >= deletionIndex;
     var manifest = new Manifest(keys, replica.context().descriptor(), index.roots(),
-        replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis(), grants,
+        replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis(), access,
         closes);
     String manifestName = ArchiveKeys.formatName(term, ++manifestCount);
     var command = new LeaderCommand.CommitArchive(epoch, state.archived().index(), index.keptRootCount(),

@@ -1,11 +1,10 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.AsyncSemaphore;
 import io.tidemark.archive.SliceCache;
 import io.tidemark.archive.store.ObjectStore;
-import io.tidemark.protocol.model.Grant;
 import io.tidemark.server.config.ArchiveConfig;
-import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -17,8 +16,8 @@ public final class ArchiveResources {
   private static final long MAX_SHARE_BYTES = 64 << 20;
   private static final int HEAP_DIVISOR = 8;
 
-  /** The node's copy of the grants, by log name, and a number that changes with it. */
-  public record GrantSource(LongSupplier getVersion, Function<String, List<Grant>> listGrants) {}
+  /** The node's copy of the grants and tokens, by log name, and a number that changes with it. */
+  public record GrantSource(LongSupplier getVersion, Function<String, ArchivedAccess> describeAccess) {}
 
   private record KnownStore(String uri, long storeId) {}
 
@@ -27,7 +26,7 @@ public final class ArchiveResources {
   private final SliceCache cache;
   private final AsyncSemaphore uploadMemory;
   private final Map<Long, KnownStore> knownStoresByLogId = new ConcurrentSkipListMap<>();
-  private volatile GrantSource grantSource = new GrantSource(() -> 0, _ -> List.of());
+  private volatile GrantSource grantSource = new GrantSource(() -> 0, _ -> ArchivedAccess.EMPTY);
 
   public ArchiveResources(ArchiveConfig config, NodeEnvironment environment) {
     this.config = config;

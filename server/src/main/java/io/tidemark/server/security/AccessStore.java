@@ -1,5 +1,6 @@
 package io.tidemark.server.security;
 
+import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.codec.Codec;
@@ -11,7 +12,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,15 +103,20 @@ public final class AccessStore {
     }
   }
 
-  /** Returns a number that changes with the result of {@link #listGrantsOn}. */
+  /** Returns a number that changes with the result of {@link #describeAccess}. */
   public long getVersion() {
     return complete ? policy.getNextOffset() : 0;
   }
 
-  /** Returns the grants that apply to a log or partition; none until the copy is complete. */
-  public List<Grant> listGrantsOn(String name) {
-    return policy.createImage().grants().stream()
+  /** Returns the grants on a log or partition, and their users' tokens; none until the copy is complete. */
+  public ArchivedAccess describeAccess(String name) {
+    AccessPolicy.Image image = policy.createImage();
+    List<Grant> grants = image.grants().stream()
         .filter(grant -> complete && Grant.matchesPattern(grant.logPattern(), Partitions.getLogName(name))).toList();
+    Set<String> users = grants.stream().map(Grant::user).collect(Collectors.toSet());
+    return new ArchivedAccess(grants, image.tokens().stream().filter(token -> users.contains(token.info().user()))
+        .map(token -> new ArchivedAccess.Token(token.info().user(), token.hash(), token.info().expiresMillis()))
+        .toList());
   }
 
   /** Returns whether this process has read the metadata log to its end. */

@@ -3,6 +3,7 @@ package io.tidemark.simulation.invariant;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveVerifier;
+import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.core.retention.ArchiveState;
@@ -64,7 +65,8 @@ final class ArchiveIsComplete extends Invariant {
         "the archive lacks a retained snapshot among %s", lostIds);
     long floorOffset = log.getRetention().floorOffset();
     reader.visitEntries(
-        new Manifest(newest.keys(), newest.descriptor(), archive.roots(), floorOffset, List.of(), 0, List.of(), false),
+        new Manifest(newest.keys(), newest.descriptor(), archive.roots(), floorOffset, List.of(), 0,
+            ArchivedAccess.EMPTY, false),
         floorOffset, entry -> {
           require(ByteBufUtil.equals(entry.frame(), log.getEntry(entry.getIndex()).frame()),
               "the archive has %s, which is not committed", entry.header());

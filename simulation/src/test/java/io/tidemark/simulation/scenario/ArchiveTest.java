@@ -13,6 +13,7 @@ import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
@@ -59,6 +60,8 @@ class ArchiveTest extends Scenario {
 
     assertThat(getStatus(nodeB).usedBytes()).isLessThan(256 << 10);
     assertThat(readRecords(nodeB, 0)).hasSize(60);
+    assertThat(((ConsumerResponse.ConsumerList) queryNode(new Query.ListConsumers())).consumers().getFirst().lagBytes())
+        .isBetween(60 * 30_000L, 60 * 32_000L);
     assertThat(getCommittedLog().getDecisions()).extracting(Decision::type).containsOnly(Decision.Type.POLICY_CHANGE);
   }
 
