@@ -84,3 +84,4 @@
 | [161 Slow hosts](161-slow-hosts.md) | Backups, trials and pacing among proxies on uneven machines |
 | [185 Partitions inherit before a cut](185-partitions-inherit-before-a-cut.md) | Why an interrupted registration loses nothing |
 | [180 Shared segments](180-shared-segments.md) | Writing quiet logs once; epochs, compaction and its limits |
+| [195 Store identity and deleted logs](195-store-identity.md) | A marker in the archive's store; archiving a deletion, tokens and session numbers |

@@ -186,7 +186,7 @@ class StaleStateTest(BrowserTestCase):
 
     @classmethod
     def setUpClass(cls):
-        cls.cluster = Cluster("--nodes", 1, "--footprint", "small", port_offset=60)
+        cls.cluster = Cluster("--nodes", 1, "--footprint", "small", "--set", "archive-roots=file:///dev/null", port_offset=60)
         cls.addClassCleanup(cls.cluster.close)
         cls.node = cls.cluster.get_node(1)
         cls.start_browser()
@@ -233,6 +233,13 @@ class StaleStateTest(BrowserTestCase):
 
     def test_recreated_log_shows_nothing_of_its_predecessor_after_a_failed_request(self):
         self.check_recreated_log("recreated-with-failure", fails_decision_requests=True)
+
+    def test_failing_archive_is_shown_with_its_cause(self):
+        self.api.call("POST", "logs", {"log": "archived", "settings": {"max-bytes": "8MiB", "archive-uri": "file:///dev/null/a"}})
+        self.api.call("POST", "logs/archived/records", [{"value": "x"}])
+        self.open_page("logs/archived")
+        self.wait_for_text("body", "is unavailable")
+        self.assertRegex(self.find_one("body").text, r"(?i)Archive\s+Up to\s+Lag\s+file:///dev/null/a\s+0\s")
 
     def test_pager_counts_only_the_logs_that_still_exist(self):
         for log in self.api.call("GET", "logs"):

@@ -45,9 +45,9 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("long")
 class ArchiveIT {
   private static final String LOG_NAME = "orders";
-  private static final int RECORD_COUNT = 12_000;
+  static final int RECORD_COUNT = 12_000;
   private static final int LOST_END_OFFSET = RECORD_COUNT + 200;
-  private static final String PADDING = " ".repeat(1000);
+  static final String PADDING = " ".repeat(1000);
 
   @Test
   void outboxAndProjectionContinueExactlyOnceAfterAllDisksAreLost(@TempDir Path directory) throws IOException {
@@ -282,7 +282,7 @@ class ArchiveIT {
   }
 
   /** Appends three times the log's budget. */
-  private static void fillLog(TestCluster cluster, String uri) {
+  static void fillLog(TestCluster cluster, String uri) {
     cluster.getClient().getAdmin().createLog(LOG_NAME,
         Map.of("archive-uri", uri, "archive-interval", "200ms", "max-bytes", "4MiB"));
     relayOutbox(cluster, RECORD_COUNT);
@@ -308,8 +308,12 @@ class ArchiveIT {
   }
 
   private static void awaitArchive(TestCluster cluster) {
+    awaitArchive(cluster, LOG_NAME);
+  }
+
+  static void awaitArchive(TestCluster cluster, String logName) {
     waitUntil(() -> {
-      LogStatus status = cluster.getClient().getAdmin().getLogStatus(LOG_NAME);
+      LogStatus status = cluster.getClient().getAdmin().getLogStatus(logName);
       return status.findArchivedOffset().equals(Optional.of(status.commitOffset()));
     });
   }

@@ -28,7 +28,6 @@ final class TestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
   private static final Path LAUNCHER = Path.of(System.getProperty("tidemark.home"), "bin", "tidemark");
-  /** Below the ephemeral range, so that no outgoing connection takes the port of a stopped node. */
   /** No process of these tests runs long enough for the optimizing compiler to pay off. */
   private static final Map<String, String> JVM_ENVIRONMENT =
       Map.of("TIDEMARK_JAVA_OPTIONS", "-XX:TieredStopAtLevel=1 -XX:ActiveProcessorCount=2",

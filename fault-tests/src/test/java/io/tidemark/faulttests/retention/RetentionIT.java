@@ -97,6 +97,20 @@ class RetentionIT {
     assertThat(cluster.verifyRecords("orders", ReadOptions.fromCheckpoint("indexer"))).isGreaterThan(endOffset);
   }
 
+  /** On the disks of the main job, six hours of records are 81%. */
+  @Test
+  void lagOfSixHoursSurvivesWithDefaultSettingsBeforeTheFirstSnapshot() {
+    admin.createLog("orders");
+    admin.registerConsumer("orders",
+        ConsumerRegistration.fromOffset("indexer", 0).withEvictable(true).withSnapshotKind("index"));
+
+    long endOffset = cluster.appendBytes("orders", DISK_BYTES * 81 / 100);
+    snapshots.publishSnapshot("orders", 0, "index", RetentionCluster.generateBytes(2 * MIB));
+
+    assertThat(cluster.verifyRecords("orders", ReadOptions.fromCheckpoint("indexer"))).isEqualTo(endOffset);
+    assertThat(admin.listDecisions("orders")).isEmpty();
+  }
+
   @Test
   void protectedConsumerStopsOnlyItsOwnLogUntilOperatorEvictsIt() throws Exception {
     admin.createLog("payments", SMALL_LOG);
