@@ -99,16 +99,20 @@ class RetentionIT {
 
   /** On the disks of the main job, six hours of records are 81%. */
   @Test
-  void lagOfSixHoursSurvivesWithDefaultSettingsBeforeTheFirstSnapshot() {
-    admin.createLog("orders");
-    admin.registerConsumer("orders",
-        ConsumerRegistration.fromOffset("indexer", 0).withEvictable(true).withSnapshotKind("index"));
+  void lagOfSixHoursSurvivesWithDefaultSettingsBeforeTheFirstSnapshot(@TempDir Path directory) throws IOException {
+    // A node reserves 6 MiB of the shared cluster's 64 MiB, which would be a tenth of the disk.
+    long diskBytes = 256 * MIB;
+    try (var large = new RetentionCluster(directory.resolve("c"), Map.of("disk-capacity", Long.toString(diskBytes)))) {
+      large.startNodes();
+      large.admin.createLog("orders");
+      large.admin.registerConsumer("orders",
+          ConsumerRegistration.fromOffset("indexer", 0).withEvictable(true).withSnapshotKind("index"));
 
-    long endOffset = cluster.appendBytes("orders", DISK_BYTES * 81 / 100);
-    snapshots.publishSnapshot("orders", 0, "index", RetentionCluster.generateBytes(2 * MIB));
-
-    assertThat(cluster.verifyRecords("orders", ReadOptions.fromCheckpoint("indexer"))).isEqualTo(endOffset);
-    assertThat(admin.listDecisions("orders")).isEmpty();
+      long endOffset = large.appendBytes("orders", diskBytes * 81 / 100);
+      assertThat(large.verifyRecords("orders", ReadOptions.fromCheckpoint("indexer"))).isEqualTo(endOffset);
+      assertThat(large.admin.listDecisions("orders")).isEmpty();
+      large.client.getSnapshots().publishSnapshot("orders", endOffset, "index", RetentionCluster.generateBytes(8 * MIB));
+    }
   }
 
   @Test
