@@ -236,7 +236,7 @@ class StaleStateTest(BrowserTestCase):
 
     def test_failing_archive_is_shown_with_its_cause(self):
         self.api.call("POST", "logs", {"log": "archived", "settings": {"max-bytes": "8MiB", "archive-uri": "file:///dev/null/a"}})
-        self.addCleanup(self.api.call_with_token, "PATCH", "logs/archived/settings", {"archive-uri": ""})
+        self.addCleanup(self.api.call_with_token, "PATCH", "logs/archived/settings", {"settings": {"archive-uri": ""}})
         self.api.call("POST", "logs/archived/records", [{"value": "x"}])
         self.open_page("logs/archived")
         self.wait_for_text("body", "is unavailable")

@@ -166,7 +166,7 @@ class ArchiveIT {
     String token;
     try (var original = new TestCluster(options); var stores = new ObjectStores(new S3Options("", "", "", ""))) {
       original.runCommand("log create orders --set archive-interval=100ms --set segment-bytes=64KiB --set "
-          + "snapshot-policy=none --set archive-uri=" + uri).expectSuccess();
+          + "snapshot-policy=position --set archive-uri=" + uri).expectSuccess();
       original.runCommand((PADDING + "\n").repeat(500).getBytes(UTF_8), "append orders").expectSuccess();
       original.runCommand("access grant auditor read orders").expectSuccess();
       String revokedId = original.runCommand("token create auditor --json").expectObject().path("token_id").asString();

@@ -111,7 +111,8 @@ class RetentionIT {
       long endOffset = large.appendBytes("orders", diskBytes * 81 / 100);
       assertThat(large.verifyRecords("orders", ReadOptions.fromCheckpoint("indexer"))).isEqualTo(endOffset);
       assertThat(large.admin.listDecisions("orders")).isEmpty();
-      large.client.getSnapshots().publishSnapshot("orders", endOffset, "index", RetentionCluster.generateBytes(8 * MIB));
+      large.client.getSnapshots().publishSnapshot("orders", endOffset, "index",
+          RetentionCluster.generateBytes(8 * MIB));
     }
   }
 

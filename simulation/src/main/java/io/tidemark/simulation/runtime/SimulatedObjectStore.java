@@ -40,9 +40,8 @@ public final class SimulatedObjectStore {
   private long maxLatencyNanos = 5_000_000;
   private double failureProbability;
   private long deletionCount;
-  private long appliedCount;
-  private long replacementStart;
-  private long replacementEnd;
+  private BiPredicate<Operation, String> startsReplacement = (_, _) -> false;
+  private int replacedRequestCount;
 
   public SimulatedObjectStore(Scheduler scheduler, long seed) {
     this.scheduler = scheduler;
@@ -88,10 +87,10 @@ public final class SimulatedObjectStore {
     isRefused = filter;
   }
 
-  /** After {@code skippedCount} more requests, the next {@code requestCount} reach another, initially empty store. */
-  public void replaceContent(int skippedCount, int requestCount) {
-    replacementStart = appliedCount + skippedCount;
-    replacementEnd = replacementStart + requestCount;
+  /** From the first request that {@code starts} selects, {@code requestCount} reach another, initially empty store. */
+  public void replaceContent(BiPredicate<Operation, String> starts, int requestCount) {
+    startsReplacement = starts;
+    replacedRequestCount = requestCount;
   }
 
   private final class Connection implements ObjectStore {
@@ -109,23 +108,26 @@ public final class SimulatedObjectStore {
     @Override
     public CompletableFuture<Void> putObject(String key, List<byte[]> parts) {
       byte[] content = ByteBufUtil.getBytes(Unpooled.wrappedBuffer(parts.toArray(byte[][]::new)));
-      return sendRequest(Operation.PUT, key, () -> selectObjects().merge(key, content, (_, newer) -> newer))
+      return sendRequest(Operation.PUT, key,
+          () -> selectObjects(Operation.PUT, key).merge(key, content, (_, newer) -> newer))
           .thenAccept(_ -> {});
     }
 
     @Override
     public CompletableFuture<byte[]> readObject(String key, int position, int maxBytes) {
-      return sendRequest(Operation.READ, key, () -> Optional.ofNullable(selectObjects().get(key))).thenApply(found -> {
-        byte[] content = found.orElseThrow(() -> new ArchiveException(ArchiveException.Kind.MISSING, URI, key, ""));
-        return Arrays.copyOfRange(content, Math.min(position, content.length),
-            Math.min(position + maxBytes, content.length));
-      });
+      return sendRequest(Operation.READ, key, () -> Optional.ofNullable(selectObjects(Operation.READ, key).get(key)))
+          .thenApply(found -> {
+            byte[] content = found.orElseThrow(() -> new ArchiveException(ArchiveException.Kind.MISSING, URI, key, ""));
+            return Arrays.copyOfRange(content, Math.min(position, content.length),
+                Math.min(position + maxBytes, content.length));
+          });
     }
 
     @Override
     public CompletableFuture<List<String>> listNames(String directory, String afterName, int maxCount) {
       return sendRequest(Operation.LIST, directory,
-          () -> selectObjects().tailMap(directory).keySet().stream().takeWhile(key -> key.startsWith(directory))
+          () -> selectObjects(Operation.LIST, directory).tailMap(directory).keySet().stream()
+              .takeWhile(key -> key.startsWith(directory))
               .map(key -> key.substring(directory.length()).split("/", 2)[0]).distinct().sorted()
               .filter(name -> name.compareTo(afterName) > 0).limit(maxCount).toList());
     }
@@ -133,14 +135,17 @@ public final class SimulatedObjectStore {
     @Override
     public CompletableFuture<Void> deleteObject(String key) {
       return sendRequest(Operation.DELETE, key, () -> {
-        selectObjects().remove(key);
+        selectObjects(Operation.DELETE, key).remove(key);
         return ++deletionCount;
       }).thenAccept(_ -> {});
     }
 
-    private NavigableMap<String, byte[]> selectObjects() {
-      long number = process == null ? -1 : appliedCount++;
-      return replacementStart <= number && number < replacementEnd ? replacementObjects : objects;
+    private NavigableMap<String, byte[]> selectObjects(Operation operation, String key) {
+      if (process == null || replacedRequestCount == 0 || !startsReplacement.test(operation, key)) {
+        return objects;
+      }
+      replaceContent((_, _) -> true, replacedRequestCount - 1);
+      return replacementObjects;
     }
 
     private <T> CompletableFuture<T> sendRequest(Operation operation, String key, Supplier<T> effect) {

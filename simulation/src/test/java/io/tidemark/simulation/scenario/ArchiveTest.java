@@ -180,19 +180,17 @@ class ArchiveTest extends Scenario {
     assertThat(readRecords(nodeB, 0)).hasSize(8);
   }
 
-  /** The replacement lasts from request {@code firstRequest} of the first commit for {@code requestCount} requests. */
+  /** The replacement begins with the first write to {@code directory}, and lasts for {@code requestCount} requests. */
   @ParameterizedTest
-  @CsvSource({"1,1", "2,1", "2,2", "2,12", "5,3", "6,1", "7,1", "8,1", "9,2", "10,1", "11,1", "12,4", "14,1", "16,12"})
-  void storeThatIsReplacedDuringTheFirstUploadLosesNothing(int firstRequest, int requestCount) {
+  @CsvSource({"/entries/,1", "/entries/,12", "/manifests/,1", "/manifests/,2", "/manifests/,3", "/manifests/,12"})
+  void storeThatIsReplacedDuringTheFirstUploadLosesNothing(String directory, int requestCount) {
     appendAndArchive(1);
     updateSettings(Map.of("archive-uri", "", "retain-bytes", "1MiB"));
     appendLargeRecords(2);
-    store.refuseRequests((operation, _) -> operation == Operation.PUT);
-    updateSettings(Map.of("archive-uri", SimulatedObjectStore.URI, "retain-bytes", "32KiB"));
-    runUntil("the store's id", () -> getCommittedLog().getRetention().archive().orElseThrow().storeId() != 0);
-    store.refuseRequests((_, _) -> false);
-    store.replaceContent(firstRequest, requestCount);
+    cluster.runFor(OBSERVATION_TIME);
+    store.replaceContent((operation, key) -> operation == Operation.PUT && key.contains(directory), requestCount);
 
+    updateSettings(Map.of("archive-uri", SimulatedObjectStore.URI, "retain-bytes", "32KiB"));
     awaitArchive();
     appendAndArchive(4);
 
@@ -204,14 +202,14 @@ class ArchiveTest extends Scenario {
   void newLogUploadsNothingToAStoreThatReplacesTheOneOfOtherLogs() {
     appendAndArchive(1);
     cluster.runFor(TIMEOUT);
-    store.replaceContent(0, Integer.MAX_VALUE);
+    store.replaceContent((_, _) -> true, Integer.MAX_VALUE);
     long putCount = store.getRequestCount(Operation.PUT);
 
     cluster.createLog("other", Map.of("archive-uri", SimulatedObjectStore.URI));
     cluster.runFor(TIMEOUT);
 
     assertThat(store.getRequestCount(Operation.PUT)).isEqualTo(putCount);
-    store.replaceContent(0, 0);
+    store.replaceContent((_, _) -> true, 0);
     runUntil("the new log's manifest", () -> listKeys("/manifests/").stream().anyMatch(key -> key.startsWith("other")));
   }
 
