@@ -5,6 +5,7 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.model.SessionInfo;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.SQLTransientException;
@@ -23,6 +24,10 @@ import org.slf4j.LoggerFactory;
  * Appends each row of an {@link Outbox} exactly once, wherever the process is killed, and then deletes it. A row's
  * number is its record's number in a named session. Opening the session fences the previous runner and returns the last
  * stored number, so the database need not record what was sent. Use one session name per outbox.
+ *
+ * <p>
+ * If the log has an archive, a row stays until it is archived. After the loss of the whole cluster and a restore, the
+ * runner then appends the missing rows again.
  */
 public final class OutboxRunner {
   private static final Logger LOGGER = LoggerFactory.getLogger(OutboxRunner.class);
@@ -88,11 +93,23 @@ public final class OutboxRunner {
       entries = outbox.fetchEntries(database, session.getLastNumber());
       appendEntries(session, entries);
       // This only frees space: a row that survives a crash here is skipped because of its number.
-      if (session.getLastNumber() > deletedNumber) {
-        deletedNumber = session.getLastNumber();
+      long safeNumber = session.getLastNumber() > deletedNumber ? findSafeNumber(session) : deletedNumber;
+      if (safeNumber > deletedNumber) {
+        deletedNumber = safeNumber;
         outbox.deleteRows(database, deletedNumber);
       }
     } while (!stopSignal.await(entries.isEmpty() ? POLL_INTERVAL_MILLIS : 0, TimeUnit.MILLISECONDS));
+  }
+
+  /** Returns the number up to which the database need not keep rows. */
+  private long findSafeNumber(AppendSession session) {
+    if (client.getAdmin().getSettings(logName).settings().archiveUri().isEmpty()) {
+      return session.getLastNumber();
+    }
+    // A runner that has replaced this one may have stored more.
+    return Math.min(session.getLastNumber(), client.getAdmin().listSessions(logName).stream()
+        .filter(info -> info.name().equals(sessionName)).findFirst().flatMap(SessionInfo::lastArchivedNumber)
+        .orElse(AppendSession.NO_NUMBER));
   }
 
   private static void appendEntries(AppendSession session, List<Outbox.Entry> entries) {
