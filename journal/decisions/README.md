@@ -85,3 +85,5 @@
 | [185 Partitions inherit before a cut](185-partitions-inherit-before-a-cut.md) | Why an interrupted registration loses nothing |
 | [180 Shared segments](180-shared-segments.md) | Writing quiet logs once; epochs, compaction and its limits |
 | [195 Store identity and deleted logs](195-store-identity.md) | A marker in the archive's store; archiving a deletion, tokens and session numbers |
+| [196 Parallel CI](196-parallel-ci.md) | Test JVMs by core count, and port reservations |
+| [197 The archive's figures](197-archive-figures.md) | What the two missed goals probably need |
