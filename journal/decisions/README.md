@@ -87,3 +87,6 @@
 | [195 Store identity and deleted logs](195-store-identity.md) | A marker in the archive's store; archiving a deletion, tokens and session numbers |
 | [196 Parallel CI](196-parallel-ci.md) | Test JVMs by core count, and port reservations |
 | [197 The archive's figures](197-archive-figures.md) | What the two missed goals probably need |
+| [198 Shard safety](198-shard-safety.md) | Stale instances, snapshot kinds and tokens of shards |
+| [199 Shards over HTTP](199-shards-over-http.md) | An instance's state in a token; one subscription for a projection's shards |
+| [200 Outbox relay](200-outbox-relay.md) | Numbering committed rows, and atomic transactions |
