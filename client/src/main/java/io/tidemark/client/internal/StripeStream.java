@@ -18,7 +18,6 @@ final class StripeStream {
   /** Whether the source has confirmed that it accepts stripes. */
   boolean isOpen;
   boolean isLeader;
-  boolean awaitsPingAnswer;
   private long slotMask = Slots.ALL;
   private long creditBytes;
   private long bufferedBytes;
@@ -34,10 +33,6 @@ final class StripeStream {
 
   boolean hasCredit() {
     return creditBytes > 0;
-  }
-
-  boolean hasSlots(long mask) {
-    return (slotMask & mask) != 0;
   }
 
   /** Returns whether the source lacks credit because its batches wait for those of a slower source. */

@@ -245,18 +245,8 @@ final class StripedReader {
     if (!owner.hasCapacity()) {
       return;
     }
-    scheduler.onTick(receivedOffsets, history.getEndOffset(),
-        address -> Objects.requireNonNull(streams.get(address)).hasCredit(),
-        streams.values().stream().anyMatch(stream -> stream.hasSlots(rootSlotMask) && stream.isAhead()));
-    for (StripeStream stream : streams.values()) {
-      if (!stream.awaitsPingAnswer && scheduler.needsPing(stream.address)) {
-        stream.awaitsPingAnswer = true;
-        stream.exchange.sendPing(() -> {
-          stream.awaitsPingAnswer = false;
-          scheduler.recordPingAnswer(stream.address);
-        });
-      }
-    }
+    scheduler.onTick(receivedOffsets, history.getEndOffset(), visibleOffset,
+        address -> Objects.requireNonNull(streams.get(address)).hasCredit());
     updateStreams();
   }
 

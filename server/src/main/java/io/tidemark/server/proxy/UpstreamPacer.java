@@ -10,14 +10,17 @@ import java.util.function.LongSupplier;
 /**
  * Returns the upstream credit of a chunk once the fastest reader has been sent it. A proxy that catches up faster than
  * its readers would push their records out of its cache, and have to fetch them again. The records wait at the peers
- * instead, for at most {@link #MAX_LAG_NANOS}. See journal/decisions/161-slow-hosts.md.
+ * instead. See journal/decisions/161-slow-hosts.md.
  */
 final class UpstreamPacer {
-  /** Below the time for which peers and replicas cache a log of 150 MB/s. */
+  /** The lag that paused readers may cause. Peers and replicas cache a log of 150 MB/s for longer. */
   private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+  /** The lag that readers may cause while they advance. A new reader at the end of the log waits for it. */
+  private static final long MAX_ACTIVE_LAG_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long ACTIVITY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private record Chunk(long endOffset, int sizeBytes, long deadlineNanos) {}
+  private record Chunk(long endOffset, int sizeBytes, long appendNanos) {}
 
   /** The log grew to {@code endOffset} after {@code startNanos}. */
   private record Growth(long endOffset, long startNanos) {}
@@ -29,6 +32,8 @@ final class UpstreamPacer {
   /** Covers the offsets that are yet to be received. */
   private final Deque<Growth> growths = new ArrayDeque<>();
   private long lastGrowthNanos;
+  private long lastReaderOffset;
+  private long lastReadNanos;
   private boolean pollScheduled;
 
   UpstreamPacer(EventLoop loop, LongSupplier getMaxReaderOffset, IntConsumer returnCredit) {
@@ -36,6 +41,7 @@ final class UpstreamPacer {
     this.getMaxReaderOffset = getMaxReaderOffset;
     this.returnCredit = returnCredit;
     lastGrowthNanos = loop.getNanoTime();
+    lastReadNanos = lastGrowthNanos;
   }
 
   /** {@code logEndOffset} is the highest offset that the log is known to have reached. */
@@ -44,18 +50,24 @@ final class UpstreamPacer {
     growths.add(new Growth(Math.max(endOffset, logEndOffset), lastGrowthNanos));
     lastGrowthNanos = nowNanos;
     while (growths.element().endOffset() < endOffset
-        || growths.size() > 1 && nowNanos - growths.element().startNanos() > 10 * MAX_LAG_NANOS) {
+        || growths.size() > 1 && nowNanos - growths.element().startNanos() > 2 * MAX_ACTIVE_LAG_NANOS) {
       growths.remove();
     }
-    heldChunks.add(new Chunk(endOffset, sizeBytes, growths.element().startNanos() + MAX_LAG_NANOS));
+    heldChunks.add(new Chunk(endOffset, sizeBytes, growths.element().startNanos()));
     releaseChunks();
   }
 
   private void releaseChunks() {
     long readerOffset = getMaxReaderOffset.getAsLong();
     long nowNanos = loop.getNanoTime();
+    if (readerOffset != lastReaderOffset) {
+      lastReaderOffset = readerOffset;
+      lastReadNanos = nowNanos;
+    }
+    long maxLagNanos = nowNanos - lastReadNanos < ACTIVITY_TIMEOUT_NANOS ? MAX_ACTIVE_LAG_NANOS : MAX_LAG_NANOS;
     while (!heldChunks.isEmpty()
-        && (heldChunks.element().endOffset() <= readerOffset || nowNanos - heldChunks.element().deadlineNanos() >= 0)) {
+        && (heldChunks.element().endOffset() <= readerOffset
+            || nowNanos - heldChunks.element().appendNanos() >= maxLagNanos)) {
       returnCredit.accept(heldChunks.remove().sizeBytes());
     }
     if (!heldChunks.isEmpty() && !pollScheduled) {
