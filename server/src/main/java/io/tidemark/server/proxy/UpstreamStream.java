@@ -1,5 +1,8 @@
 package io.tidemark.server.proxy;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.TidemarkException;
@@ -23,6 +26,8 @@ import java.util.stream.Collectors;
  * that follow the log, and forwards each on arrival.
  */
 final class UpstreamStream implements SubscriptionListener {
+  private record EarlyStripe(long endOffset, int sizeBytes) {}
+
   private final ProxyContext context;
   private final long logId;
   private final FanOut fanOut;
@@ -31,6 +36,8 @@ final class UpstreamStream implements SubscriptionListener {
   private final Consumer<Failure> onEnded;
   private final AsyncSubscription subscription;
   private final UpstreamPacer pacer;
+  /** The forwarded stripes that the subscription still buffers. They must not displace those that late peers need. */
+  private final Queue<EarlyStripe> earlyStripes = new PriorityQueue<>(Comparator.comparingLong(EarlyStripe::endOffset));
   private Set<Address> peers = Set.of();
   private long forwardedSlotMask;
   private long reservedBytes;
@@ -87,6 +94,10 @@ final class UpstreamStream implements SubscriptionListener {
         : allocator.directBuffer(sizeBytes, sizeBytes).writeBytes(batches, batches.readerIndex(), sizeBytes);
     onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, stored));
     reserveMemory(subscription.getBufferedBytes());
+    while (!earlyStripes.isEmpty() && earlyStripes.element().endOffset() <= toOffset) {
+      EarlyStripe stripe = earlyStripes.remove();
+      context.stripeBudget().addEntry(this, stripe.sizeBytes(), () -> fanOut.expireStripes(stripe.endOffset()));
+    }
     pacer.addChunk(toOffset, sizeBytes, visibleOffset);
   }
 
@@ -97,7 +108,7 @@ final class UpstreamStream implements SubscriptionListener {
     // A backup forwards what it takes from a replica in place of its parent.
     if ((slotMask & forwardedSlotMask) != 0 || isFromReplica && !peers.isEmpty()) {
       fanOut.forwardStripe(new RecordChunk(fromOffset, scannedOffset, stripeEpochId, batches.retain(), slotMask));
-      context.stripeBudget().addEntry(this, batches.readableBytes(), () -> fanOut.expireStripes(scannedOffset));
+      earlyStripes.add(new EarlyStripe(scannedOffset, batches.readableBytes()));
     }
   }
 
