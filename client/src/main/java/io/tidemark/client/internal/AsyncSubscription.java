@@ -127,11 +127,6 @@ public final class AsyncSubscription {
     }
   }
 
-  /** Returns the size of the stripes that wait for an earlier batch or for credit. Call it on the event loop. */
-  public long getBufferedBytes() {
-    return stripes == null ? 0 : stripes.getBufferedBytes();
-  }
-
   /** Returns the log's version when the subscription opened. Callable from any thread. */
   public Optional<LogVersion> findVersion() {
     return version;

@@ -129,10 +129,6 @@ final class StripedReader {
     updateStreams();
   }
 
-  long getBufferedBytes() {
-    return buffer.getSizeBytes();
-  }
-
   /** Continues after the listener has returned credit. */
   void resumeDelivery() {
     deliverRuns();
@@ -238,7 +234,7 @@ final class StripedReader {
 
   /** Any one of many peers is often late, and the others should not have to wait for it. */
   private long getMaxWindowBytes() {
-    return (peerShares.isEmpty() ? 2L : 5L) * context.options.getReadWindowBytes();
+    return (peerShares.isEmpty() ? 2L : 4L) * context.options.getReadWindowBytes();
   }
 
   private void measureSources() {

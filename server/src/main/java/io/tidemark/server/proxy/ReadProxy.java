@@ -28,8 +28,8 @@ public final class ReadProxy {
   /** A proxy has a seventh of a node's memory for readers, so far fewer paused ones use it up. */
   private static final int READ_STALL_SECONDS = 2;
   static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  /** Stripes from peers get five times this, which covers 0.5 s of a 150 MB/s log. */
-  private static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
+  /** Stripes from peers get four times this, which covers 0.4 s of a 150 MB/s log. */
+  static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
 
   private final ProxyContext context;
   private final AsyncClient backlogClient;

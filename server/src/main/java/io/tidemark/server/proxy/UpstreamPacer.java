@@ -1,23 +1,26 @@
 package io.tidemark.server.proxy;
 
+import io.tidemark.server.read.ReaderPositions;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * Returns the upstream credit of a chunk once the fastest reader has been sent it. A proxy that catches up faster than
- * its readers would push their records out of its cache, and have to fetch them again. The records wait at the peers
- * instead. See journal/decisions/161-slow-hosts.md.
+ * Withholds upstream credit while more records would push those of the readers out of the cache. The records wait at
+ * the peers instead. A reader that misses the cache costs the replicas a copy of the stream, which they can afford for
+ * only a few proxies at a time. See journal/decisions/161-slow-hosts.md.
  */
 final class UpstreamPacer {
-  /** The lag that paused readers may cause. Peers and replicas cache a log of 150 MB/s for longer. */
-  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
-  /** The lag that readers may cause while they advance. A new reader at the end of the log waits for it. */
-  private static final long MAX_ACTIVE_LAG_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long ACTIVITY_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /**
+   * The lag that may be added by the slowest reader that advances, or by paused readers that no other is ahead of.
+   * Peers keep a log of 150 MB/s for longer.
+   */
+  private static final long MAX_ADDED_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(1_800);
+  /** The lag that the fastest reader may cause while it advances. A new reader at the end of the log waits for it. */
+  private static final long MAX_FASTEST_LAG_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private record Chunk(long endOffset, int sizeBytes, long appendNanos) {}
@@ -26,22 +29,30 @@ final class UpstreamPacer {
   private record Growth(long endOffset, long startNanos) {}
 
   private final EventLoop loop;
-  private final LongSupplier getMaxReaderOffset;
+  private final long maxUnreadBytes;
+  private final Supplier<ReaderPositions.Summary> summarizeReaders;
   private final IntConsumer returnCredit;
   private final Deque<Chunk> heldChunks = new ArrayDeque<>();
   /** Covers the offsets that are yet to be received. */
   private final Deque<Growth> growths = new ArrayDeque<>();
+  /** The newest chunks, whose credit is returned although no reader may have been sent them. */
+  private final Deque<Chunk> creditedChunks = new ArrayDeque<>();
+  private long creditedBytes;
   private long lastGrowthNanos;
-  private long lastReaderOffset;
-  private long lastReadNanos;
+  /** The lag that the readers have not caused. */
+  private long baseLagNanos;
+  private long lastHoldNanos;
   private boolean pollScheduled;
 
-  UpstreamPacer(EventLoop loop, LongSupplier getMaxReaderOffset, IntConsumer returnCredit) {
+  /** {@code maxUnreadBytes} is how far the credit may be ahead of the readers. */
+  UpstreamPacer(EventLoop loop, long maxUnreadBytes, Supplier<ReaderPositions.Summary> summarizeReaders,
+      IntConsumer returnCredit) {
     this.loop = loop;
-    this.getMaxReaderOffset = getMaxReaderOffset;
+    this.maxUnreadBytes = maxUnreadBytes;
+    this.summarizeReaders = summarizeReaders;
     this.returnCredit = returnCredit;
     lastGrowthNanos = loop.getNanoTime();
-    lastReadNanos = lastGrowthNanos;
+    lastHoldNanos = lastGrowthNanos;
   }
 
   /** {@code logEndOffset} is the highest offset that the log is known to have reached. */
@@ -50,7 +61,7 @@ final class UpstreamPacer {
     growths.add(new Growth(Math.max(endOffset, logEndOffset), lastGrowthNanos));
     lastGrowthNanos = nowNanos;
     while (growths.element().endOffset() < endOffset
-        || growths.size() > 1 && nowNanos - growths.element().startNanos() > 2 * MAX_ACTIVE_LAG_NANOS) {
+        || growths.size() > 1 && nowNanos - growths.element().startNanos() > 2 * MAX_FASTEST_LAG_NANOS) {
       growths.remove();
     }
     heldChunks.add(new Chunk(endOffset, sizeBytes, growths.element().startNanos()));
@@ -58,19 +69,41 @@ final class UpstreamPacer {
   }
 
   private void releaseChunks() {
-    long readerOffset = getMaxReaderOffset.getAsLong();
+    ReaderPositions.Summary readers = summarizeReaders.get();
     long nowNanos = loop.getNanoTime();
-    if (readerOffset != lastReaderOffset) {
-      lastReaderOffset = readerOffset;
-      lastReadNanos = nowNanos;
+    while (!heldChunks.isEmpty()) {
+      long lagNanos = nowNanos - heldChunks.element().appendNanos();
+      baseLagNanos = nowNanos - lastHoldNanos > MAX_ADDED_LAG_NANOS ? lagNanos : Math.min(baseLagNanos, lagNanos);
+      boolean isTolerable = lagNanos - baseLagNanos < MAX_ADDED_LAG_NANOS;
+      boolean waitsForFastest = isTolerable || readers.isMaxActive() && lagNanos < MAX_FASTEST_LAG_NANOS;
+      long readOffset = Math.min(isTolerable ? readers.minActiveOffset() : Long.MAX_VALUE,
+          waitsForFastest ? readers.maxOffset() : Long.MAX_VALUE);
+      if (!returnCreditIfRead(readOffset, nowNanos)) {
+        lastHoldNanos = nowNanos;
+        schedulePoll();
+        return;
+      }
     }
-    long maxLagNanos = nowNanos - lastReadNanos < ACTIVITY_TIMEOUT_NANOS ? MAX_ACTIVE_LAG_NANOS : MAX_LAG_NANOS;
-    while (!heldChunks.isEmpty()
-        && (heldChunks.element().endOffset() <= readerOffset
-            || nowNanos - heldChunks.element().appendNanos() >= maxLagNanos)) {
-      returnCredit.accept(heldChunks.remove().sizeBytes());
+  }
+
+  private boolean returnCreditIfRead(long readOffset, long nowNanos) {
+    while (!creditedChunks.isEmpty() && (creditedBytes >= maxUnreadBytes
+        ? creditedChunks.element().endOffset() <= readOffset
+        : nowNanos - creditedChunks.element().appendNanos() > MAX_FASTEST_LAG_NANOS)) {
+      creditedBytes -= creditedChunks.remove().sizeBytes();
     }
-    if (!heldChunks.isEmpty() && !pollScheduled) {
+    if (creditedBytes >= maxUnreadBytes) {
+      return false;
+    }
+    Chunk chunk = heldChunks.remove();
+    creditedChunks.add(chunk);
+    creditedBytes += chunk.sizeBytes();
+    returnCredit.accept(chunk.sizeBytes());
+    return true;
+  }
+
+  private void schedulePoll() {
+    if (!pollScheduled) {
       pollScheduled = true;
       loop.schedule(POLL_INTERVAL_NANOS, () -> {
         pollScheduled = false;

@@ -1,8 +1,5 @@
 package io.tidemark.server.proxy;
 
-import java.util.Comparator;
-import java.util.PriorityQueue;
-import java.util.Queue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.TidemarkException;
@@ -17,8 +14,12 @@ import io.tidemark.protocol.model.ProxyInfo;
 import io.tidemark.protocol.stripe.ForwardingPlan;
 import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.RecordChunk;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -40,7 +41,6 @@ final class UpstreamStream implements SubscriptionListener {
   private final Queue<EarlyStripe> earlyStripes = new PriorityQueue<>(Comparator.comparingLong(EarlyStripe::endOffset));
   private Set<Address> peers = Set.of();
   private long forwardedSlotMask;
-  private long reservedBytes;
   private long leaderEpochId;
 
   /**
@@ -50,6 +50,7 @@ final class UpstreamStream implements SubscriptionListener {
    * @param onEnded called if the stream cannot continue on any source
    */
   UpstreamStream(ProxyContext context, Response.LogLocation location, ReadResponse.ReadState start, FanOut fanOut,
+      LongSupplier getMinCachedOffset,
       Consumer<RecordChunk> onChunk, Consumer<Failure> onEnded) {
     this.context = context;
     this.fanOut = fanOut;
@@ -59,7 +60,13 @@ final class UpstreamStream implements SubscriptionListener {
     this.onEnded = onEnded;
     subscription = context.streamClient().subscribe(location,
         SubscriptionSpec.followFrom(start.endOffset()).withLeaderEpochId(start.version().endLeaderEpochId()), this);
-    pacer = new UpstreamPacer(context.getEventLoop(), fanOut::getMaxReaderOffset, subscription::returnCredit);
+    // The window and its largest message arrive without further credit.
+    long maxUnreadBytes =
+        Math.max(1, context.cacheBudget().getCapacityBytes() - ReadProxy.UPSTREAM_WINDOW_BYTES * 3 / 2);
+    pacer = new UpstreamPacer(
+        context.getEventLoop(), maxUnreadBytes, () -> fanOut.getReaderPositions()
+            .summarize(getMinCachedOffset.getAsLong(), context.getEventLoop().getNanoTime()),
+        subscription::returnCredit);
   }
 
   /** Recomputes the sources of the stripes if other proxies follow the log than before. */
@@ -76,7 +83,6 @@ final class UpstreamStream implements SubscriptionListener {
 
   void close() {
     subscription.close();
-    reserveMemory(0);
     context.stripeBudget().removeEntries(this);
   }
 
@@ -93,7 +99,6 @@ final class UpstreamStream implements SubscriptionListener {
         ? batches.retain()
         : allocator.directBuffer(sizeBytes, sizeBytes).writeBytes(batches, batches.readerIndex(), sizeBytes);
     onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, stored));
-    reserveMemory(subscription.getBufferedBytes());
     while (!earlyStripes.isEmpty() && earlyStripes.element().endOffset() <= toOffset) {
       EarlyStripe stripe = earlyStripes.remove();
       context.stripeBudget().addEntry(this, stripe.sizeBytes(), () -> fanOut.expireStripes(stripe.endOffset()));
@@ -104,7 +109,6 @@ final class UpstreamStream implements SubscriptionListener {
   @Override
   public void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long stripeEpochId,
       boolean isFromReplica) {
-    reserveMemory(subscription.getBufferedBytes());
     // A backup forwards what it takes from a replica in place of its parent.
     if ((slotMask & forwardedSlotMask) != 0 || isFromReplica && !peers.isEmpty()) {
       fanOut.forwardStripe(new RecordChunk(fromOffset, scannedOffset, stripeEpochId, batches.retain(), slotMask));
@@ -120,11 +124,5 @@ final class UpstreamStream implements SubscriptionListener {
   @Override
   public void onFailure(TidemarkException exception) {
     onEnded.accept(exception.getFailure());
-  }
-
-  /** Stripes that wait for a late one take the memory of the cache, whose readers are then current. */
-  private void reserveMemory(long sizeBytes) {
-    context.cacheBudget().changeReservation(sizeBytes - reservedBytes);
-    reservedBytes = sizeBytes;
   }
 }

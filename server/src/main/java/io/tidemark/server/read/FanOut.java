@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -39,7 +38,7 @@ public final class FanOut {
   private final BacklogReader backlog;
   private final DecompressedBatches decompressedBatches = new DecompressedBatches();
   private final ForwardedStripes forwardedStripes = new ForwardedStripes();
-  private final AtomicLong maxReaderOffset = new AtomicLong();
+  private final ReaderPositions readerPositions = new ReaderPositions();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
@@ -84,9 +83,8 @@ public final class FanOut {
     return subscriptionCount;
   }
 
-  /** Returns the highest offset at which a reader has started, or up to which one has been sent records. */
-  public long getMaxReaderOffset() {
-    return maxReaderOffset.get();
+  public ReaderPositions getReaderPositions() {
+    return readerPositions;
   }
 
   /** Returns whether any subscription is open; otherwise {@link #addRecords} can be skipped. */
@@ -192,13 +190,6 @@ public final class FanOut {
     backlog.close();
   }
 
-  /** May be called from any thread. */
-  void recordReaderOffset(long offset) {
-    if (offset > maxReaderOffset.get()) {
-      maxReaderOffset.accumulateAndGet(offset, Math::max);
-    }
-  }
-
   /** Reads for a subscriber that is behind. May be called from any thread. */
   void submitRead(Subscription subscription, long fromOffset, long creditBytes) {
     context.guardedExecutor().execute(() -> backlog.readRecords(subscription, fromOffset, creditBytes));
@@ -209,6 +200,7 @@ public final class FanOut {
     context.guardedExecutor().execute(() -> {
       backlog.cancelRead(subscription);
       subscriptionCount--;
+      readerPositions.removePosition(subscription.getPosition());
       remainingLingerCheckCount = READER_LINGER_CHECK_COUNT;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
@@ -264,6 +256,10 @@ public final class FanOut {
           + " Discard what was built from them, and read it again"));
     } else if (backlog.checkOffset(subscription, startOffset)) {
       subscriptionCount++;
+      if (!subscription.isOpenedByPeer()) {
+        subscription.getPosition().update(startOffset, context.eventLoop().getNanoTime());
+        readerPositions.addPosition(subscription.getPosition());
+      }
       groups.computeIfAbsent(subscription.getEventLoop(), this::createGroup)
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),

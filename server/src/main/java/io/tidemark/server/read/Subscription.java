@@ -40,6 +40,7 @@ public final class Subscription {
   private final MemoryQuota quota;
   /** The number of reservations whose records have yet to leave the node. */
   private final AtomicInteger unsentCount = new AtomicInteger();
+  private final ReaderPositions.Position position = new ReaderPositions.Position();
 
   private @Nullable SubscriberGroup group;
   private @Nullable FilteredSender filteredSender;
@@ -132,6 +133,10 @@ public final class Subscription {
     return request;
   }
 
+  ReaderPositions.Position getPosition() {
+    return position;
+  }
+
   MemoryQuota getQuota() {
     return quota;
   }
@@ -148,7 +153,6 @@ public final class Subscription {
     group = owner;
     nextOffset = opening.startOffset();
     visibleOffset = opening.endOffset();
-    reportOffset(nextOffset);
     if (!request.filter().matchesAll()) {
       filteredSender = owner.getFanOut().createFilteredSender(this, nextOffset, this::sendFilteredMessage);
     }
@@ -254,13 +258,7 @@ public final class Subscription {
       }
     }
     hasExhaustedCredit = creditBytes <= 0;
-    reportOffset(chunks.getLast().endOffset());
-  }
-
-  private void reportOffset(long offset) {
-    if (!isOpenedByPeer()) {
-      Objects.requireNonNull(group).getFanOut().recordReaderOffset(offset);
-    }
+    position.update(chunks.getLast().endOffset(), getEventLoop().getNanoTime());
   }
 
   private void sendMessage(List<RecordChunk> chunks, ReadResponse.Records header, boolean isCongested,
