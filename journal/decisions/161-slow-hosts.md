@@ -11,9 +11,9 @@ hypervisor, and paused for hundreds of milliseconds. Each proxy printed its sour
 | A peer that asked for a stripe beyond the cache made the proxy fetch the whole stream | It is refused, and told so when it subscribes. The forwarded stripes are kept, for 2 s instead of 0.5 |
 | Proxies ran out of direct memory, and closed connections | Stripes are copied out of the socket's buffer. Pool chunks of 1 MiB peaked at 190 to 265 MB, and those of 4 MiB at 260 to 335. One arena instead of four changed nothing |
 | All 14 children of a late proxy read its slots from the replicas. Beyond the cache each needed a scan of the whole stream, and they shared a budget of two streams per node | One child reads them and is the backup of the others. Recent disk reads are kept for more readers, and the nodes' cache is 256 MiB |
-| Giving a slot back to a proxy that was still slow stopped all others | It sends duplicates until it has been current for 0.5 s |
-| Some source was nearly always later than the window of 0.2 s | The window covers 0.5 s, and takes its memory from the cache while it is used |
-| After a pause of a whole host, the proxy caught up faster than its eight readers, which then missed its cache | The upstream credit follows the fastest reader, for up to 1.5 s |
+| Giving a slot back to a proxy that was still slow stopped all others | It sends duplicates until it has been current for 0.3 s, or longer after repeated failures |
+| Some source was nearly always later than the window of 0.2 s | The window covers 0.4 s |
+| After a pause of a whole host, the proxy caught up faster than its eight readers, which then missed its cache | The upstream credit follows the slowest reader that advances, for up to 1.8 s of added lag |
 
 In the simulator, with one of 15 hosts at 87% of the stream's rate:
 
@@ -27,3 +27,17 @@ In the simulator, with one of 15 hosts at 87% of the stream's rate:
 
 **Waiting 10 s for a late peer while the replicas are congested or the receiver is far behind.** It was meant to keep proxies together while all catch up, which costs one copy
 instead of one each. It did not help the simulator's case of all proxies paused, and on real machines one slow host stopped all others for seconds at a time.
+
+**Waiting 1 s once a third of the slots had left their peers.** A backup then waited for its own limit, and its children for theirs. One frozen host became a stall of 1.5 s
+everywhere, after which no cache had the missing batches. Pings that told a paused peer from a waiting one went too. One rule is left: a peer is replaced when it has not reached
+the median source's offset of 0.2 s ago, unless it is gaining.
+
+**Following only the fastest reader, and lending the cache's memory to the window.** This was the last cause of the collapse, and the hardest to see. At the step from 30,000 to
+150,000 records/s the readers' JVMs were slow and uneven, so nearly every host had a reader beyond its cache. Each such reader cost a copy of the stream from the replicas.
+With the limit on readers that starved the proxies' own slots, and without it the appends fell to about 115 MB/s. Following the slowest reader took the number of hosts that held the rate
+from none of 15 to 13, on the same machines.
+
+## What remains
+
+A proxy that is more than 2 s behind reads stripes from the replicas' disks, and each of four replicas reads the whole stream for it. Their budget of 300 to 512 MB/s per node
+kept two such proxies at just the stream's rate, so they never caught up. Stripes of consecutive offsets for cold reads would quadruple that capacity.
