@@ -34,6 +34,7 @@ public final class ClientOptions {
   private final Compression compression;
   private final int readWindowBytes;
   private final boolean usesProxies;
+  private final boolean sharesReads;
   private final @Nullable Network network;
   private final Credentials credentials;
 
@@ -52,6 +53,7 @@ public final class ClientOptions {
     compression = builder.compression;
     readWindowBytes = builder.readWindowBytes;
     usesProxies = builder.usesProxies;
+    sharesReads = builder.sharesReads;
     network = builder.network;
     credentials = new Credentials(Optional.ofNullable(builder.tls), builder.token, Optional.empty());
   }
@@ -121,6 +123,11 @@ public final class ClientOptions {
     return usesProxies;
   }
 
+  /** See {@link Builder#shareReads}. */
+  public boolean sharesReads() {
+    return sharesReads;
+  }
+
   /** See {@link Builder#network}. */
   public Optional<Network> getNetwork() {
     return Optional.ofNullable(network);
@@ -145,6 +152,7 @@ public final class ClientOptions {
     private Compression compression = Compression.NONE;
     private int readWindowBytes = 8 << 20;
     private boolean usesProxies = true;
+    private boolean sharesReads = true;
     private @Nullable Network network;
     private @Nullable TlsContext tls;
     private String token = "";
@@ -166,6 +174,15 @@ public final class ClientOptions {
     /** Sets whether readers prefer a read proxy on their host or in their rack to the replicas. Default: true. */
     public Builder useProxies(boolean value) {
       usesProxies = value;
+      return this;
+    }
+
+    /**
+     * Sets whether readers that the network delays may share one copy of a log with other readers of this process.
+     * Default: true.
+     */
+    public Builder shareReads(boolean value) {
+      sharesReads = value;
       return this;
     }
 

@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
 final class ClientContext {
   private static final int MAX_CONTACT_COUNT = 32;
   /** A node locates this log without a barrier, so no such answer is confirmed. */
-  private static final long METADATA_LOG_ID = 0;
+  static final long METADATA_LOG_ID = 0;
 
   final EventLoop loop;
   final ByteBufAllocator allocator;
@@ -35,6 +35,8 @@ final class ClientContext {
   final ConnectionPool connections;
   final LeaderDiscovery leaderDiscovery;
   final ProxyLocator proxies;
+  final SharedReads sharedReads;
+  final boolean usesTls;
 
   /** The nodes to ask about the cluster. The last one that answered is first, so a client reads its own writes. */
   private final List<Address> contacts;
@@ -45,7 +47,9 @@ final class ClientContext {
   private volatile boolean closed;
 
   ClientContext(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
-      RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster) {
+      RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster, SharedReads sharedReads) {
+    this.sharedReads = sharedReads;
+    usesTls = network.getCredentials().tls().isPresent();
     this.getDialAddress = getDialAddress;
     this.loop = loop;
     this.options = options;

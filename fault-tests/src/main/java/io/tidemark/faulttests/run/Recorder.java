@@ -87,6 +87,7 @@ final class Recorder {
     }
     CHECKPOINT_GAPS_MILLIS.forEach((name, gapMillis) -> workers.put(name, new CheckpointingConsumer(name, gapMillis)));
     workers.put("offsets", Readers.createOffsetQuery());
+    workers.put("unpinned", Readers.createUnpinnedReader());
     workers.put("scanner", Readers.createScanner(replicas));
     workers.put("lagging", new LaggingConsumer());
     workers.put("rewound", new RewoundConsumer());

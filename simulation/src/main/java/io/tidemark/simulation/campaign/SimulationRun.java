@@ -50,7 +50,7 @@ public final class SimulationRun {
     try {
       WorkloadParameters parameters = WorkloadParameters.draw(random);
       cluster.getTrace().writeLine(() -> parameters + " " + faultParameters);
-      if (seed % 11 < 3 && initialFormat == FormatVersion.CURRENT) {
+      if (seed % 13 < 4 && initialFormat == FormatVersion.CURRENT) {
         parameters.logSettings().putAll(drawArchive(cluster.getObjectStore(), random));
       }
       Response.LogLocation log = cluster.createLog("events", parameters.logSettings(),
@@ -67,6 +67,9 @@ public final class SimulationRun {
       }
       if (seed % 11 < 3) {
         workload.startProxies();
+      }
+      if (seed % 17 < 5) {
+        workload.startSharingReaders();
       }
       if (seed % 11 < 4) {
         workload.startConditionalProducers();
