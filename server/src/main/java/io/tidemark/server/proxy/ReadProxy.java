@@ -3,6 +3,7 @@ package io.tidemark.server.proxy;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.Units;
+import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.runtime.ResourceLimits;
@@ -79,6 +80,16 @@ public final class ReadProxy {
 
   public ProxySecurity getSecurity() {
     return security;
+  }
+
+  /** Returns a client with the proxy's own identity. */
+  public AsyncClient getClient() {
+    return context.client();
+  }
+
+  /** Returns the listener for an in-process connection of {@code reader}, whom the caller has authenticated. */
+  public ConnectionListener createReaderListener(Identity reader) {
+    return new ReaderConnection(context, logs, resources, security.openRights(reader));
   }
 
   public NodeResources getResources() {
