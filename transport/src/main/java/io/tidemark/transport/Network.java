@@ -29,6 +29,12 @@ public interface Network extends AutoCloseable {
    */
   void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException;
 
+  /** Like {@link #listen(Address, Function)}, but prefers {@code eventLoops} for the connections. */
+  default void listen(Address address, List<EventLoop> eventLoops, Function<Connection, ConnectionListener> acceptor)
+      throws IOException {
+    listen(address, acceptor);
+  }
+
   /**
    * Returns a view of this network whose connections begin with a {@link Handshake}, and which uses TLS in both
    * directions if the credentials have it. Absent parts are taken from this network's own. Closing either closes both.

@@ -13,6 +13,7 @@ import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.io.IOException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A process without a disk or a node id that serves subscriptions in place of the replicas. The first event loop
- * receives and caches all logs; every loop sends to its own readers.
+ * receives and caches all logs, and the others send to their readers. With two loops or fewer, all do.
  */
 public final class ReadProxy {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadProxy.class);
@@ -69,7 +70,9 @@ public final class ReadProxy {
           + " exceeds a third of the direct memory; lower it, or raise -XX:MaxDirectMemorySize");
     }
     var proxy = new ReadProxy(config, network, limits, random);
-    network.listen(config.listenAddress(), proxy::acceptConnection);
+    List<EventLoop> loops = network.getEventLoops();
+    network.listen(config.listenAddress(), loops.size() > 2 ? loops.subList(1, loops.size()) : loops,
+        proxy::acceptConnection);
     proxy.context.getEventLoop().execute(() -> {
       proxy.announcer.announceRepeatedly(proxy.logs::describeProxy);
       proxy.runTick();

@@ -47,7 +47,13 @@ final class AuthenticatingNetwork implements Network {
 
   @Override
   public void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException {
-    network.listen(address, acceptor, credentials.tls());
+    listen(address, getEventLoops(), acceptor);
+  }
+
+  @Override
+  public void listen(Address address, List<EventLoop> eventLoops, Function<Connection, ConnectionListener> acceptor)
+      throws IOException {
+    network.listen(address, eventLoops, acceptor, credentials.tls());
   }
 
   @Override

@@ -93,10 +93,18 @@ public final class NettyNetwork implements Network {
 
   @Override
   public void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException {
-    listen(address, acceptor, Optional.empty());
+    listen(address, getEventLoops(), acceptor);
   }
 
-  void listen(Address address, Function<Connection, ConnectionListener> acceptor, Optional<TlsContext> tls)
+  @Override
+  public void listen(Address address, List<EventLoop> connectionLoops,
+      Function<Connection, ConnectionListener> acceptor)
+      throws IOException {
+    listen(address, connectionLoops, acceptor, Optional.empty());
+  }
+
+  void listen(Address address, List<EventLoop> connectionLoops, Function<Connection, ConnectionListener> acceptor,
+      Optional<TlsContext> tls)
       throws IOException {
     InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
     if (socketAddress.isUnresolved()) {
@@ -107,7 +115,8 @@ public final class NettyNetwork implements Network {
     // By default the epoll transport takes each accept for a short read, and stops after one connection.
     channel.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false)
         .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
-    channel.pipeline().addLast(new Acceptor(eventLoops, allocator, acceptor, tls));
+    channel.pipeline().addLast(
+        new Acceptor(eventLoops.stream().filter(connectionLoops::contains).toList(), allocator, acceptor, tls));
     ChannelFuture result = eventLoops.get(0).registerChannel(channel).awaitUninterruptibly();
     if (result.isSuccess()) {
       result = channel.bind(socketAddress).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).awaitUninterruptibly();
