@@ -110,9 +110,10 @@ final class EntrySender {
 
   private void readFromDisk(long lastIndex) {
     long fromIndex = nextIndex;
+    long startNanos = context.getNanoTime();
     reading = true;
     log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, fromIndex), lastIndex, MAX_MESSAGE_BYTES, entries -> {
-      context.host().paceCatchUp(Entry.sumSizes(entries), this::finishRead);
+      context.host().paceCatchUp(Entry.sumSizes(entries), context.getNanoTime() - startNanos, this::finishRead);
       context.host().requestDrain();
       if (closed || fromIndex != nextIndex) {
         return;
