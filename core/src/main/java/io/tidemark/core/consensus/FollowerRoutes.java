@@ -118,12 +118,11 @@ final class FollowerRoutes {
     lastRelayedIndex = 0;
   }
 
-  void startTurn(boolean isBehind, double appendBytesPerNano, long nowNanos) {
+  void startTurn(boolean isBehind, long nowNanos) {
     behind = isBehind;
     unroutedBytes = 0;
     if (!isBehind) {
       lastCurrentNanos = nowNanos;
-      directLink.checkRecovery(appendBytesPerNano, nowNanos);
     }
   }
 

@@ -106,11 +106,16 @@ final class RoutePlanner {
         mode != RelayMode.OFF && followers.size() > 1 && context.host().getClusterFormat() >= FormatVersion.V3;
     relaying = false;
     hasSlowLinks = false;
+    boolean isRelayMissing = false;
     for (FollowerRoutes follower : followers) {
+      follower.startTurn(isBehind(follower), now);
       hasSlowLinks |= follower.isRelayed() && !isBehind(follower);
+      isRelayMissing |= isBehind(follower) || !follower.isResponsive(now);
     }
     for (FollowerRoutes follower : followers) {
-      follower.startTurn(isBehind(follower), appendBytesPerNano, now);
+      if (!isBehind(follower)) {
+        follower.getDirectLink().checkRecovery(appendBytesPerNano, isRelayMissing, now);
+      }
       follower.setRelayed(mayRelay && (mode != RelayMode.AUTO || follower.getDirectLink().isCongested()
           || (hasSlowLinks && isBehind(follower))));
       relaying |= follower.mayReorder() && (follower.isResponsive(now) || !isBehind(follower));
