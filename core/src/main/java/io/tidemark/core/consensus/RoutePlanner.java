@@ -27,6 +27,9 @@ final class RoutePlanner {
    */
   private static final long MAX_QUORUM_UNRECEIVED_BYTES = EntrySender.MAX_UNRECEIVED_BYTES * 3L / 4;
 
+  /** A catch-up takes from the leader mainly what the followers cannot send, since new entries need its bandwidth. */
+  private static final int DIRECT_CATCH_UP_COST_FACTOR = 4;
+
   /** Consecutive entries, and the followers that have yet to be sent them. */
   private record Run(List<Entry> entries, List<FollowerRoutes> targets) {
     long getFirstIndex() {
@@ -335,7 +338,8 @@ final class RoutePlanner {
     double lowestCost = Double.POSITIVE_INFINITY;
     for (int turn = 0; turn < followers.size(); turn++) {
       FollowerRoutes relay = followers.get((firstCandidatePosition + turn) % followers.size());
-      double cost = computeCost(relay, targets);
+      boolean usesLeaderBandwidth = isCatchUp && hasSlowLinks && targets.contains(relay);
+      double cost = computeCost(relay, targets) * (usesLeaderBandwidth ? DIRECT_CATCH_UP_COST_FACTOR : 1);
       if (cost < lowestCost && (!isCatchUp || targets.contains(relay) || relay.hasReceived(lastIndex))) {
         best = relay;
         lowestCost = cost;
