@@ -49,7 +49,7 @@ public final class BackgroundReadLimiter {
 
   /** Notes a flush for which an append may have waited. Rarely takes a lock. */
   public void recordFlush(long elapsedNanos, long nowNanos) {
-    flushLogarithmSum.add(Math.log(Math.max(1, elapsedNanos)));
+    flushLogarithmSum.add(Math.log(Math.max(1.0, (double) elapsedNanos)));
     flushCount.increment();
     if (nowNanos - sampleStartNanos >= SAMPLE_NANOS && flushCount.sum() >= MIN_SAMPLE_FLUSH_COUNT) {
       takeSample(nowNanos);
