@@ -92,3 +92,6 @@
 | [200 Outbox relay](200-outbox-relay.md) | Numbering committed rows, and atomic transactions |
 | [191 Shared subscriptions](191-shared-subscriptions.md) | One copy for the readers of a process, and renewing a silent subscription |
 | [192 Kafka through proxies](192-kafka-through-proxies.md) | A broker that only answers fetches, and which clients can use it |
+| [170 Catch-up on limited links](170-catch-up-on-limited-links.md) | A window that missed a turn's runs, and trials without a spare relay |
+| [171 Background reads](171-background-reads.md) | One limit that follows the flush latency |
+| [172 Transfer, pause and backlog](172-transfer-pause-and-backlog.md) | Where their milliseconds go |
