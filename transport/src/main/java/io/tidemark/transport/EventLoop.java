@@ -20,6 +20,11 @@ public interface EventLoop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Runs a task after the others of this iteration, and before the connections are flushed. Call it on this loop. */
+  default void executeBeforeFlush(Runnable task) {
+    execute(task);
+  }
+
   /** Runs a task after a delay. May be called from any thread. */
   Timer schedule(long delayNanos, Runnable task);
 

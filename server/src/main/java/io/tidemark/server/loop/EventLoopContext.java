@@ -51,7 +51,7 @@ public final class EventLoopContext {
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress, new ClusterPin(config.clusterId(), nodeDirectory.getIdentity()::getUuid));
-    peerLinks = new PeerLinks(config, network, nodeDirectory, clock, eventLoopIndex);
+    peerLinks = new PeerLinks(config, network, nodeDirectory, clock, eventLoopIndex, coalescing);
   }
 
   public int getNodeId() {

@@ -31,6 +31,11 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
+  public void executeBeforeFlush(Runnable task) {
+    ioLoop.addFirstFlushTask(task);
+  }
+
+  @Override
   public Timer schedule(long delayNanos, Runnable task) {
     try {
       Future<?> future = ioLoop.schedule(() -> runScheduledTask(task), delayNanos, TimeUnit.NANOSECONDS);
