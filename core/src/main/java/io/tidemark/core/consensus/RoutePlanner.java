@@ -80,6 +80,10 @@ final class RoutePlanner {
     followers.forEach(other -> other.removeRoute(follower.getNodeId()));
   }
 
+  boolean isRelaying() {
+    return relaying;
+  }
+
   /** Returns the size up to which new entries share a message. */
   int getMaxRunBytes() {
     return relaying
