@@ -73,7 +73,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     backoff = new Backoff(context.random);
     retryTimer = new Timer(context.loop, this::advance);
     timeoutTimer = new Timer(context.loop, this::checkTimeout);
-    buffer = new AppendBuffer(context, opened, this::advance);
+    Runnable sendTask = this::advance;
+    buffer = new AppendBuffer(context, opened, () -> context.appendPacer.submitSend(location.logId(), sendTask));
   }
 
   AppendBuffer getBuffer() {

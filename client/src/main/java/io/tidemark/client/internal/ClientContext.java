@@ -37,6 +37,7 @@ final class ClientContext {
   final ProxyLocator proxies;
   final SharedReads sharedReads;
   final boolean usesTls;
+  final AppendPacer appendPacer;
 
   /** The nodes to ask about the cluster. The last one that answered is first, so a client reads its own writes. */
   private final List<Address> contacts;
@@ -61,6 +62,7 @@ final class ClientContext {
     connections = new ConnectionPool(network, loop, cluster, contacts);
     leaderDiscovery = new LeaderDiscovery(loop, connections, routes);
     proxies = new ProxyLocator(this, loop);
+    appendPacer = new AppendPacer(loop);
   }
 
   /** Starts an operation in a later task, or returns false if the client is closed. Callable from any thread. */
