@@ -15,7 +15,7 @@ import java.util.function.BiConsumer;
 
 /**
  * Encodes the messages of a {@link PeerMessage.ConsensusBatch}. Each is the size of its payload, a kind and its fields.
- * The three kinds that every entry causes have a fixed layout, which takes a third of the time of a {@link Codec}.
+ * The three kinds that every entry causes have a fixed layout, which avoids the reflection of a {@link Codec}.
  */
 public final class ConsensusBatches {
   private static final Codec<PeerMessage.Consensus> CODEC = Codec.of(PeerMessage.Consensus.class);
