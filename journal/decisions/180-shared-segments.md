@@ -16,3 +16,6 @@ layout, with unwritten gaps, so checkpoints, deletion, repair and budgets did no
 
 **Wrong guesses.** The scrub read shared entries at its usual 8 MiB/s, which made 12,500 reads a second on five nodes; it now counts each as 32 KiB.
 The first version dropped unused epochs at a truncation, and would have lost the entries of a flush that was still in progress.
+
+[183](../measurements/183-many-logs-again.md) compares the two designs. The write-ahead log is in the parent of the commit "Keep the entries of quiet logs in shared
+segments, and copy only those that outlive them".

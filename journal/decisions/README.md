@@ -84,6 +84,8 @@
 | [161 Slow hosts](161-slow-hosts.md) | Backups, trials and pacing among proxies on uneven machines |
 | [185 Partitions inherit before a cut](185-partitions-inherit-before-a-cut.md) | Why an interrupted registration loses nothing |
 | [180 Shared segments](180-shared-segments.md) | Writing quiet logs once; epochs, compaction and its limits |
+| [181 One message per link](181-one-message-per-link.md) | The profile of 500 logs; batches of peer messages, and skipped turns |
+| [182 Producer rounds](182-producer-rounds.md) | One write per node from a client of many logs |
 | [195 Store identity and deleted logs](195-store-identity.md) | A marker in the archive's store; archiving a deletion, tokens and session numbers |
 | [196 Parallel CI](196-parallel-ci.md) | Test JVMs by core count, and port reservations |
 | [197 The archive's figures](197-archive-figures.md) | What the two missed goals probably need |
