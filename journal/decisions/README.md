@@ -97,3 +97,5 @@
 | [170 Catch-up on limited links](170-catch-up-on-limited-links.md) | A window that missed a turn's runs, and trials without a spare relay |
 | [171 Background reads](171-background-reads.md) | One limit that follows the flush latency |
 | [172 Transfer, pause and backlog](172-transfer-pause-and-backlog.md) | Where their milliseconds go |
+| [175 Append timeline](175-append-timeline.md) | Ten stages from the p50 to the p99; why the disk is not the tail |
+| [176 Async writes](176-async-writes.md) | io_uring on the event loop, and why it is off |

@@ -49,6 +49,14 @@ public interface EventLoop extends Executor {
    */
   default void setReplyDue(boolean isDue) {}
 
+  /**
+   * Runs {@code onReadable} in each iteration that finds the file descriptor readable, until the loop stops. Returns
+   * false if this loop cannot poll descriptors.
+   */
+  default boolean watchDescriptor(int descriptor, Runnable onReadable) {
+    return false;
+  }
+
   /** Returns the fraction of the recent time in which this loop worked. May be called from any thread. */
   default double getUtilization() {
     return 0;

@@ -39,7 +39,8 @@ public final class SimulationRun {
     SeededRandom random = new SeededRandom(seed);
     FaultParameters faultParameters = FaultParameters.draw(random);
     ClusterBuilder builder =
-        drawCluster(faultParameters, random).nodeSetting("coalescing", seed % 4 == 0 ? "always" : "auto");
+        drawCluster(faultParameters, random).nodeSetting("coalescing", seed % 4 == 0 ? "always" : "auto")
+            .nodeSetting("async-writes", Boolean.toString(seed % 3 == 2));
     int initialFormat = seed % 5 != 1 ? FormatVersion.CURRENT : seed % 10 == 1 ? FormatVersion.V1 : FormatVersion.V2;
     builder.formatVersion(initialFormat);
     boolean isManaged = random.drawChance(MANAGED_PROBABILITY);
