@@ -99,4 +99,5 @@
 | [172 Transfer, pause and backlog](172-transfer-pause-and-backlog.md) | Where their milliseconds go |
 | [175 Append timeline](175-append-timeline.md) | Ten stages from the p50 to the p99; why the disk is not the tail |
 | [176 Async writes](176-async-writes.md) | io_uring on the event loop, and why it is off |
+| [177 Paced batches](177-paced-batches.md) | A bound on the wait in the client; tried and not adopted |
 | [178 Cost per record](178-cost-per-record.md) | Wakeups against bytes; the interval of `coalescing=always` |
