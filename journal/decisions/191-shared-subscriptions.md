@@ -38,7 +38,9 @@ readers of a remote cluster does share, so a run without proxies needs one copy 
 
 ## Measurements
 
-In `SharedReadTest`, eight readers of 15 MB/s on a link of 56 MB/s fall behind without end if they do not share. Sharing, they are current on 1.1 copies after 3 to 4 s.
+In `SharedReadTest`, eight readers of 15 MB/s on a link of 56 MB/s are current on 1.1 copies after 3 to 4 s.
+
+With 120 readers on limited links and one proxy killed, one run on real processes verified at the full rate. Its slowest delivery took 2.1 s, and its slowest append 111 ms.
 
 ## Subscriptions that stop silently
 

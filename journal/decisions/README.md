@@ -92,6 +92,7 @@
 | [198 Shard safety](198-shard-safety.md) | Stale instances, snapshot kinds and tokens of shards |
 | [199 Shards over HTTP](199-shards-over-http.md) | An instance's state in a token; one subscription for a projection's shards |
 | [200 Outbox relay](200-outbox-relay.md) | Numbering committed rows, and atomic transactions |
+| [190 Cheap deliveries](190-cheap-deliveries.md) | Compilers, messages and shared buffers; cores per GB/s; shared disk reads |
 | [191 Shared subscriptions](191-shared-subscriptions.md) | One copy for the readers of a process, and renewing a silent subscription |
 | [192 Kafka through proxies](192-kafka-through-proxies.md) | A broker that only answers fetches, and which clients can use it |
 | [170 Catch-up on limited links](170-catch-up-on-limited-links.md) | A window that missed a turn's runs, and trials without a spare relay |
