@@ -25,7 +25,7 @@ pair of proxies. In `fan-out`, each follower spent 1.15 cores in Java code, as e
 | Change | Gain |
 | --- | --- |
 | Proxies run without the optimizing compiler. C1 has the CRC-32C intrinsic too: 11 against 14 GB/s | About 10 CPU seconds per proxy in its first minute. JSON and decompression on a proxy were not measured, and are probably slower |
-| A source with striped readers pushes every 8 ms instead of 2 | Together with flat trees: 25,000 wakeups/s instead of 76,000, but still 9.7 cores instead of 11.7. That raised the worst lag in `StripedReadTest` to 27 ms, above its limit of 20, so **4 ms is the default**; its cost in cores was not measured |
+| **Removed again:** a source with striped readers pushes every 8 ms instead of 2 | Together with flat trees: 25,000 wakeups/s instead of 76,000, but still 9.7 cores instead of 11.7. That raised the worst lag in `StripedReadTest` to 27 ms, above its limit of 20, and with 4 ms `ProxyRecoveryTest` failed. The commit before "Push stripes as often as other records again" has it |
 | From four readers on, a push joins its entries into buffers of 256 KiB | Together with the next row: 7.9 instead of 13.6 cores for the nodes of `fan-out`. `writev` is now 43% of a follower's time |
 | A chunk that several readers wait for is charged once, and a push may overdraw the quota up to twice its size | Paused readers no longer delay current ones. An overdraft starts the check for stalled readers, as a waiting reader does |
 
@@ -46,7 +46,7 @@ The readers' own threads, which verify every record, add 0.55 cores per GB/s in 
 for its host. In the second run, readers fell behind the cache. They may have started stripes, which cost a copy per reader and gain nothing when the processors are the limit.
 
 The proxies still take 0.6 cores each at 15 MB/s. Two thirds of that is their first event loop, whose profile is flat: system calls are a quarter, and copies 8%. The next step
-is fewer messages, by longer intervals for thin stripes or by fewer parents per proxy.
+is fewer messages, by fewer parents per proxy. That figure is with the interval of 8 ms; without it, it was not measured again.
 
 ## Shared disk reads
 

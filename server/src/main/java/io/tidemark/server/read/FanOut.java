@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 
 /**
@@ -29,8 +28,6 @@ public final class FanOut {
    */
   private static final long INTERVAL_NANOS_PER_READER = TimeUnit.MICROSECONDS.toNanos(250);
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-  /** Each message of a stripe may be forwarded to every proxy. */
-  private static final long MIN_STRIPE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_UNPUBLISHED_BYTES = 512 << 10;
   /** From this many readers on, one copy of small chunks costs less than a view of each for each reader. */
@@ -44,7 +41,6 @@ public final class FanOut {
   private final DecompressedBatches decompressedBatches = new DecompressedBatches();
   private final ForwardedStripes forwardedStripes = new ForwardedStripes();
   private final ReaderPositions readerPositions = new ReaderPositions();
-  private final AtomicInteger stripeCount = new AtomicInteger();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
@@ -150,7 +146,7 @@ public final class FanOut {
     }
     nextPublishNanos = groups.isEmpty()
         ? now
-        : now + computeIntervalNanos();
+        : now + Math.clamp(subscriptionCount * INTERVAL_NANOS_PER_READER, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     unpublishedBytes = 0;
     publishedOffset = visibleOffset;
     List<RecordChunk> chunks =
@@ -216,14 +212,6 @@ public final class FanOut {
     });
   }
 
-  /**
-   * Adds {@code change} to the number of striped subscriptions that wait for pushes, which those of peers do not. May
-   * be called from any thread.
-   */
-  void countStripes(int change) {
-    stripeCount.addAndGet(change);
-  }
-
   /** May be called from any thread. */
   FilteredSender createFilteredSender(Subscription subscription, long startOffset,
       BiConsumer<ReadResponse.Records, ByteBuf> sendMessage) {
@@ -239,11 +227,6 @@ public final class FanOut {
   private long findMinStripeOffset(Subscription subscription) {
     return forwardedStripes.getChunks().stream().limit(subscription.isOpenedByPeer() ? 1 : 0)
         .mapToLong(RecordChunk::firstOffset).reduce(source.getMinStripeOffset(), Math::min);
-  }
-
-  private long computeIntervalNanos() {
-    return Math.clamp(subscriptionCount * INTERVAL_NANOS_PER_READER,
-        stripeCount.get() > 0 ? MIN_STRIPE_INTERVAL_NANOS : MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
   }
 
   private SubscriberGroup createGroup(EventLoop loop) {

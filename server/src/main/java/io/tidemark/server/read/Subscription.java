@@ -88,7 +88,6 @@ public final class Subscription {
     }
     if (stripe == null) {
       stripe = new StripeCursor(nextOffset);
-      group.getFanOut().countStripes(isOpenedByPeer() ? 0 : 1);
     }
     stripe.assignSlots(slotMask, fromOffset);
     nextOffset = stripe.getNextOffset();
@@ -128,7 +127,6 @@ public final class Subscription {
     }
     onClosed.run();
     if (group != null) {
-      group.getFanOut().countStripes(stripe == null || isOpenedByPeer() ? 0 : -1);
       group.removeSubscription(this);
     }
   }
