@@ -48,6 +48,20 @@ for its host. In the second run, readers fell behind the cache. They may have st
 The proxies still take 0.6 cores each at 15 MB/s. Two thirds of that is their first event loop, whose profile is flat: system calls are a quarter, and copies 8%. The next step
 is fewer messages, by fewer parents per proxy. That figure is with the interval of 8 ms; without it, it was not measured again.
 
+## Hundreds of paused readers
+
+A log took 20 MB/s, and one current Java reader followed it on a proxy. Within 16 s, 400 Kafka connections each sent six fetches of 4 MiB at a different older offset, and read
+no answer. One run each, on a loaded machine:
+
+| Version | Slowest delivery to the current reader, ms | Peak RSS, MiB | `OutOfDirectMemoryError` |
+| --- | --- | --- | --- |
+| Before these changes | 1,551 | 477 | Probably: three errors were logged, and not read |
+| **With them** | 418 | 468 | At least three, each of which closed a connection to a node |
+| With them, and half the quota for readers | 12,789 | 446 | None |
+
+This is an open bug. The likely cause is memory that no quota counts: a slice keeps a whole socket buffer of a backlog cursor allocated, and pinned buffers fragment the pool.
+A smaller quota is no fix, probably because a current reader that misses one push then waits behind all paused ones.
+
 ## Shared disk reads
 
 One node with a log of 405 MB, on a loaded machine.
