@@ -8,7 +8,9 @@ import java.util.concurrent.TimeUnit;
  * Used on the replica's event loop.
  */
 public final class CatchUpBudget {
-  private static final double MIN_APPEND_RATE_MULTIPLE = 1.5;
+  private static final double MIN_APPEND_RATE_MULTIPLE = 2;
+  /** An append rate above this multiple of its mean is a burst. */
+  private static final double BURST_RATE_MULTIPLE = 1.25;
   private static final long SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   /** A rise of the append rate counts as a burst for about this long. */
   private static final long MEAN_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -43,8 +45,9 @@ public final class CatchUpBudget {
   /** Like {@link #chargeRead(long, long)}, for a read whose duration {@code readNanos} lowers the caller's rate. */
   public long chargeRead(long byteCount, long readNanos, long nowNanos) {
     sampleAppendRate(nowNanos);
-    double burstFactor = recentBytesPerNano > meanBytesPerNano ? meanBytesPerNano / recentBytesPerNano : 1;
-    double minBytesPerNano = MIN_APPEND_RATE_MULTIPLE * meanBytesPerNano * burstFactor * burstFactor;
+    double burstBytesPerNano = BURST_RATE_MULTIPLE * meanBytesPerNano;
+    double burstFactor = recentBytesPerNano > burstBytesPerNano ? burstBytesPerNano / recentBytesPerNano : 1;
+    double minBytesPerNano = MIN_APPEND_RATE_MULTIPLE * recentBytesPerNano * Math.pow(burstFactor, 4);
     long maxDelayNanos = minBytesPerNano > 0 ? (long) (byteCount / minBytesPerNano) - readNanos : Long.MAX_VALUE;
     return limiter.chargeRead(byteCount, maxDelayNanos, nowNanos);
   }

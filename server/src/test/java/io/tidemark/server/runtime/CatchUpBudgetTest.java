@@ -58,7 +58,15 @@ class CatchUpBudgetTest {
     runDisk(40_000, 100, 0, FAST_DISK);
     runDisk(1_000, 100, 2, SATURATED_DISK);
 
-    assertThat(runDisk(5_000, 100, 2, SATURATED_DISK) / 2).isCloseTo(150, withinPercentage(5));
+    assertThat(runDisk(5_000, 100, 2, SATURATED_DISK) / 2).isCloseTo(200, withinPercentage(5));
+  }
+
+  @Test
+  void aBacklogShrinksWhileTheMeanAppendRateStillRises() {
+    runDisk(18_000, 100, 0, FAST_DISK);
+    runDisk(1_000, 100, 1, SATURATED_DISK);
+
+    assertThat(runDisk(2_000, 100, 1, SATURATED_DISK)).isGreaterThan(190);
   }
 
   @Test
@@ -74,9 +82,9 @@ class CatchUpBudgetTest {
     runDisk(40_000, 100, 0, FAST_DISK);
     runDisk(500, 200, 1, SATURATED_DISK);
 
-    assertThat(runDisk(2_000, 200, 1, SATURATED_DISK)).isLessThan(70);
+    assertThat(runDisk(2_000, 200, 1, SATURATED_DISK)).isLessThan(110);
     runDisk(30_000, 200, 1, SATURATED_DISK);
-    assertThat(runDisk(2_000, 200, 1, SATURATED_DISK)).isGreaterThan(250);
+    assertThat(runDisk(2_000, 200, 1, SATURATED_DISK)).isGreaterThan(350);
   }
 
   @Test
