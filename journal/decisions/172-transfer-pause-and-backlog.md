@@ -23,7 +23,8 @@ Stack samples every 0.5 ms, on a loaded machine, showed the new leader's event l
 | Two status reports per client, in code that had not been compiled, and generating the codec's accessors | 5 to 10 |
 | Writing four copies of each round to sockets | About half of the rest. Rounds then carry little more than the append rate, so a backlog of 5 MB lasts for 40 to 100 |
 
-A client that is told the successor now asks it once, one report answers all waiting clients, and the warm-up requests reports.
+A client that is told the successor now asks it once, one report answers all waiting clients, and the warm-up requests reports. On another guest, six transfers then took 69, 50, 69,
+31, 39 and 51, and the first round followed the election by 5 to 14 instead of 11 to 35. The three changes were not measured apart. Next: move a new leader's sockets off its loop while it has a backlog.
 
 ## Pause
 
@@ -47,3 +48,15 @@ of the stall, so nearly all of the 46 MB arrived after it, and the same fair ord
 ## Records of 1 MiB among small ones
 
 `mixed-records` had a p99 of 11 and a slowest append of 28. Of its five slowest episodes, four coincided with flushes of 6 to 19 ms on all five nodes, and one with 9 ms of work on the leader's event loop.
+
+## An eviction
+
+One run had a slowest append of 1,431 around the cut, with flushes of 330 to 420 on all five nodes. Deletions were not traced in it, and three later runs on another guest did not repeat it:
+
+| Deletion | Slowest append |
+| --- | --- |
+| As shipped: 154 MiB unlinked in 59 ms, then steps of 1.2 ms | 28 |
+| Steps only | 22 |
+| Nothing is freed | 17 |
+
+There, freeing space costs 11 ms. The cause of the first run is unknown, and the deleter is unchanged.
