@@ -41,7 +41,7 @@ class FailoverCostTest {
     cluster.runFor(Duration.ofSeconds(4));
     cluster.getNetwork().addObserver(this::countFrame);
     // Each replica outside the rack also flushes the appended record.
-    long startFlushCount = countFlushes() + LOG_COUNT * 5L * 2 / 3;
+    long startFlushCount = cluster.countFlushes() + LOG_COUNT * 5L * 2 / 3;
     long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long startNanos = cluster.getNowNanos();
 
@@ -50,7 +50,7 @@ class FailoverCostTest {
 
     Duration duration = Duration.ofNanos(cluster.getNowNanos() - startNanos);
     double electionCount = (double) campaigns.stream().map(List::getFirst).distinct().count();
-    double flushCount = (countFlushes() - startFlushCount) / electionCount;
+    double flushCount = (cluster.countFlushes() - startFlushCount) / electionCount;
     double frameCount = frameCountsByType.values().stream().mapToLong(Long::longValue).sum() / electionCount;
     if (System.getProperty("scale.nodes") != null) {
       long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos;
@@ -60,7 +60,7 @@ class FailoverCostTest {
           NODE_COUNT, LOG_COUNT, duration.toMillis(), electionCount, campaigns.size() / electionCount, flushCount,
           frameCount, cpuNanos / 1e6 / electionCount, frameCountsByType);
     }
-    assertThat(duration).isLessThan(Duration.ofSeconds(NODE_COUNT <= 300 ? 1 : 3));
+    assertThat(duration).isLessThan(Duration.ofSeconds(1));
     assertThat(campaigns.size() / electionCount).as("campaigns per election").isBetween(1.0, 1.1);
     // Without sharing, each of at least three voters flushes its vote twice and the first entry once.
     // Above 60 nodes, the count can include the flushes of the controller's commands.
@@ -119,10 +119,6 @@ class FailoverCostTest {
 
   private void appendToEachLog(List<AsyncSession> sessions) {
     cluster.awaitAll(sessions.stream().map(session -> session.append(null, new byte[100])).toList());
-  }
-
-  private long countFlushes() {
-    return cluster.getNodes().stream().mapToLong(node -> node.getFileSystem().getFlushCount()).sum();
   }
 
   private void countFrame(Envelope frame) {
