@@ -63,6 +63,9 @@ public final class SimulationRun {
       if (isManaged) {
         workload.startNodeOperator();
       }
+      if (seed % 13 < 3 && initialFormat == FormatVersion.CURRENT) {
+        workload.startPartitionOperator();
+      }
       if (seed % 7 < 2) {
         workload.startPositionTokenUser();
       }

@@ -68,6 +68,12 @@ public final class Workload {
     user.scheduleStep(user::start);
   }
 
+  /** Adds a partitioned log. The cluster needs format 3. */
+  public void startPartitionOperator() {
+    Actor operator = new PartitionOperator(context);
+    operator.scheduleStep(operator::start);
+  }
+
   /** Starts producers whose conditional appends race, and a reader of some of their keys. */
   public void startConditionalProducers() {
     for (int count = 0; count < 3; count++) {
