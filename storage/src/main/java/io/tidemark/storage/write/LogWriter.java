@@ -66,7 +66,7 @@ public final class LogWriter implements Closeable {
     this.spares = spares;
     this.space = space;
     this.hardStateFile = replica.hardStateFile();
-    this.saltGenerator = new SplittableRandom(context.random().nextLong());
+    this.saltGenerator = new SplittableRandom(context.drawSeed());
     this.directory = replica.directory();
     this.tail = replica.log().tail();
   }
