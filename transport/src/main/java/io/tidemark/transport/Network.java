@@ -12,6 +12,14 @@ public interface Network extends AutoCloseable {
   /** Returns the event loops; there is at least one. */
   List<EventLoop> getEventLoops();
 
+  /**
+   * Adds an event loop for long tasks. It can open connections and stops with the network, but accepts none and is not
+   * among {@link #getEventLoops}. A network that has a single thread returns that.
+   */
+  default EventLoop addPrivateEventLoop() {
+    return getEventLoops().get(0);
+  }
+
   /** Returns the allocator for payloads. */
   ByteBufAllocator getAllocator();
 

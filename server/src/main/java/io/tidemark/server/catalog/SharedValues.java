@@ -10,8 +10,8 @@ import java.util.Objects;
 import java.util.WeakHashMap;
 
 /**
- * Makes the entries of a catalog share their equal parts. Thousands of logs have the same settings, and those of a copyset
- * the same voters and nonces. A value is forgotten with its last entry.
+ * Makes the entries of a catalog share their equal parts. Thousands of logs have the same settings, and those of a
+ * copyset the same voters and nonces. A value is forgotten with its last entry.
  */
 final class SharedValues {
   private final Map<LogSettings, WeakReference<LogSettings>> settings = new WeakHashMap<>();

@@ -33,6 +33,11 @@ final class AuthenticatingNetwork implements Network {
   }
 
   @Override
+  public EventLoop addPrivateEventLoop() {
+    return network.addPrivateEventLoop();
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
   }
