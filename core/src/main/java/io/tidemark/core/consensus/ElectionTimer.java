@@ -10,7 +10,7 @@ import java.util.Set;
  * rounds have random delays. See journal/decisions/126-failover-timeline.md.
  */
 final class ElectionTimer {
-  private static final int EARLY_ROUND_COUNT = 4;
+  private static final int EARLY_ROUND_COUNT = 8;
 
   private enum State {
     /** The deadline is the election timeout of a known leader. */

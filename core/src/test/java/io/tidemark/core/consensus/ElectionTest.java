@@ -55,7 +55,7 @@ class ElectionTest extends ReplicaFixture {
   @Test
   void interruptsTheRoundOfALaterCandidateOnlyDuringItsOwnEarlyRounds() {
     var request = new ConsensusMessage.PreVoteRequest(1, 2, 2, false);
-    for (int round = 1; round <= 4; round++) {
+    for (int round = 1; round <= 8; round++) {
       advanceToDeadline();
       assertThat(receiveMessage(3, 2, request))
           .containsExactly("to 3: term=2 pre-vote? last=2@2", "to 3: term=2 pre-vote granted");
