@@ -115,7 +115,7 @@ final class BudgetController {
     if (++routineReportCount * MAX_LOG_VISITS_PER_REPORT >= logCount) {
       requestDivision();
     } else if (routineReportCount == 1) {
-      scheduleRound(context.eventLoop.getNanoTime() + ROUTINE_DELAY_FACTOR * logCount * INTERVAL_PER_LOG_NANOS);
+      scheduleRound(context.eventLoop.getNanoTime() + INTERVAL_PER_LOG_NANOS * logCount * ROUTINE_DELAY_FACTOR);
     }
   }
 
