@@ -102,3 +102,5 @@
 | [176 Async writes](176-async-writes.md) | io_uring on the event loop, and why it is off |
 | [177 Paced batches](177-paced-batches.md) | A bound on the wait in the client; tried and not adopted |
 | [178 Cost per record](178-cost-per-record.md) | Wakeups against bytes; the interval of `coalescing=always` |
+| [186 The controller's event loop](186-controller-event-loop.md) | Its cost at 1,000 nodes, deferred reports, and the size of the catalog |
+| [187 Split votes at scale](187-split-votes-at-scale.md) | Why a few of thousands of elections took another timeout |

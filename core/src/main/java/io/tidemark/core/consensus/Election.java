@@ -192,7 +192,8 @@ final class Election {
       phase = Phase.IDLE;
     } else if (granted && phase == Phase.PRE_VOTE && mustInterruptRound(senderId)) {
       // This replica's request reached the sender before its round began. The repetition precedes the grant.
-      sendPreVoteRequest(senderId);
+      timer.countRound();
+      listPeers().forEach(this::sendPreVoteRequest);
     }
     VoterTimelines.LogSummary summary = summarizeLog();
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,

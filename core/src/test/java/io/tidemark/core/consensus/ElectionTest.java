@@ -55,12 +55,11 @@ class ElectionTest extends ReplicaFixture {
   @Test
   void interruptsTheRoundOfALaterCandidateOnlyDuringItsOwnEarlyRounds() {
     var request = new ConsensusMessage.PreVoteRequest(1, 2, 2, false);
-    for (int round = 1; round <= 8; round++) {
-      advanceToDeadline();
-      assertThat(receiveMessage(3, 2, request))
-          .containsExactly("to 3: term=2 pre-vote? last=2@2", "to 3: term=2 pre-vote granted");
-    }
     advanceToDeadline();
+    for (int round = 1; round <= 8; round++) {
+      assertThat(receiveMessage(3, 2, request))
+          .containsExactly("to 2,3,4,5: term=2 pre-vote? last=2@2", "to 3: term=2 pre-vote granted");
+    }
     assertThat(receiveMessage(3, 2, request)).containsExactly("to 3: term=2 pre-vote granted");
   }
 

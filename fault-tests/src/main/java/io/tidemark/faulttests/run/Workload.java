@@ -40,10 +40,10 @@ record Workload(String bootstrap, Credentials credentials, String logName, int r
         finalTimeout, isQuiet, archiveUri);
   }
 
-  /** Returns this workload for partition 1 of a log of two, whose cuts depend on partition 0 and its other leader. */
+  /** Returns this workload, without an archive, for partition 1 of a log of two. Its cuts depend on partition 0. */
   Workload moveToPartition() {
     return new Workload(bootstrap, credentials, Partitions.formatName(logName, 1), recordsPerSecond, seed, finalTimeout,
-        quiet);
+        quiet, "");
   }
 
   /** Returns the name of the log to which the recorded partition belongs, or else {@code logName}. */
