@@ -12,6 +12,8 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.SequenceRanges;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -211,6 +213,23 @@ class SessionTableTest {
 
     assertRefused(checkBatch(firstId, 0), ErrorCode.SESSION_EXPIRED);
     assertRefused(checkBatch(firstId + 1, 0), ErrorCode.SESSION_FENCED);
+  }
+
+  /** A scan of all sessions per opening took 35 s, and on a leader outlasted the election timeout. */
+  @Test
+  void opensNewNamesQuicklyWhileManySessionsAreReplaced() {
+    openSession("", 0);
+    for (int count = 0; count < SessionTable.MAX_EXPIRABLE_SESSIONS + 2; count++) {
+      openSession("crash-loop", 0);
+    }
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+
+    for (int index = 1; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
+      openSession("pod-" + index, 0);
+    }
+
+    assertThat(Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   private Response applyCommand(SessionCommand command) {
