@@ -292,7 +292,7 @@ public final class AsyncSubscription {
       timeout.cancel();
       listener.onHistory(leaderEpochId);
       // The nodes follow the metadata log, and must be silent while it is idle.
-      if (location.logId() != ClientContext.METADATA_LOG_ID && !spec.local()) {
+      if (location.logId() != ClientContext.METADATA_LOG_ID && quietNanos == 0 && !spec.local()) {
         monitor.start();
       }
       listener.onOpened(nextOffset, subscribed.endOffset());
