@@ -24,6 +24,24 @@ attribute the stalls to thin provisioning. The table therefore has the medians o
 
 The records' keys and values alone are 5,000 bytes on five replicas.
 
+The next step is the same series on a file system whose blocks have been written before, and on a quiet host. Only that can show what each change gains by itself.
+
+## Counts per record
+
+All changes, 20,000 records/s from 6 producers, on a machine with a load average above 100. One verified run of 15 s each, so much of the code was not yet compiled.
+
+| Per record, on five nodes | 1 log | 50 logs | 500 logs | 500 partitions |
+| --- | --- | --- | --- | --- |
+| CPU time of the event loops, µs | 44 | 102 | 119 | 280 |
+| Wakeups of all threads | 1.2 | 2.4 | 1.3 | 4.4 |
+| Calls of `write`, `writev` and `pwrite` | 0.44 | 1.2 | 0.34 | 2.4 |
+| Disk bytes | 5,643 | 6,268 | 6,057 | 7,030 |
+| Append p50, ms | 9 | 44 | 407 | 17 |
+| Elections in the run | 0 | 2 | 313 | 62 |
+
+The run of 500 logs lacked CPU time, which made its batches large and caused its elections. Cost still follows the number of entries, and so the number of busy logs.
+At this rate a shared flush is small, so repeating its last block adds more bytes than at 150,000/s.
+
 ## An idle log of 4,096 partitions
 
 Five nodes on a loaded machine, with their data in memory, 25 s after 12 records per partition.
