@@ -22,3 +22,4 @@
 | [Partitioned logs](154-partitioned-logs.md) | A deletion that ignored a consumer, partial registrations, rights and topic settings |
 | [156 Archive](156-archive.md) | Records lost to a replaced store, restores, and the tests of the snapshot quota |
 | [157 Changed tests](157-changed-tests.md) | Weaker relay and filter tests, snapshot kinds of shards, and a changed shard count; by reading only |
+| [203 Payment features](203-payment-features.md) | Conditions, filters, shards and the outbox under faults; a refusal that HTTP reported as unknown |
