@@ -33,3 +33,5 @@ differed by 42% instead of at most 20%, and a relay was chosen where the test ex
 
 **Ending an entry where its segment is full** was tried with it. At 300,000/s it removed every truncation and half of the discards, but the p99 was 11.1 ms, against 11.6 on another guest, and the slow appends still met
 checkpoints and deletions. It raised the slowest append of a scenario with limited links from under 100 to 131 ms, so it was not adopted either.
+
+The trial is commit `3293bd5d`, which is kept in the history only.

@@ -27,7 +27,7 @@ the session window of entry 166 and the deliveries of entry 190 before those wer
 
 In the verified run no proxy was more than 0.5 s behind the log. Each used 0.9 to 1.6 cores and at most 429 MiB, and its machine 2.5 to 4 cores, of which the tunnels take one.
 The servers together sent 5.2 copies of the stream, replication included. The latency is the appends': the leader's machine waited 1.9 cores for its host, as in
-[entry 165](165-latency-between-machines.md), where such a leader fails without any proxy.
+[entry 165](165-append-latency-between-machines.md), where such a leader fails without any proxy.
 
 The long run shows the two remaining causes. A leader that cannot carry the load keeps leading. And readers that miss their proxy's cache, here probably while that leader's
 backlog drained, are fetched from the replicas' disks at 15 to 35 MB/s per host, so they never return ([entry 161](../decisions/161-slow-hosts.md#what-remains)).

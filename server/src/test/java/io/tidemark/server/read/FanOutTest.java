@@ -1,6 +1,7 @@
 package io.tidemark.server.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.watermark.Floor;
@@ -373,6 +374,28 @@ class FanOutTest {
     fanOut.close();
     runTasks();
     assertFailedWithoutRecords(subscriber, ErrorCode.REPLICA_UNAVAILABLE);
+  }
+
+  /** A known issue: the slots are interleaved batch by batch, so each source of a cold read scans the whole range. */
+  @Test
+  void expectedToFailColdStripeReadsAboutItsOwnShareOfTheDisk() {
+    for (int count = 0; count < 32; count++) {
+      appendUncachedRecords(16);
+    }
+    Subscriber subscriber = openSubscription(new LogRequest.Subscribe(1, 0, true, "", 0));
+    long quarterMask = Slots.getGroupMask(0) | Slots.getGroupMask(1);
+    subscriber.subscription.assignSlots(quarterMask, 0);
+    subscriber.subscription.addCredit(CREDIT_BYTES);
+    runTasks();
+
+    int readCount = 0;
+    for (; !source.pendingReads.isEmpty(); readCount++) {
+      completeRead();
+    }
+
+    assertThat(subscriber.offsets).isEqualTo(listOffsets(quarterMask, 0, 32 * 16));
+    int chunkCount = readCount;
+    assertThatThrownBy(() -> assertThat(chunkCount).isLessThan(16)).isInstanceOf(AssertionError.class);
   }
 
   private static void assertFailedWithoutRecords(Subscriber subscriber, ErrorCode expectedCode) {
