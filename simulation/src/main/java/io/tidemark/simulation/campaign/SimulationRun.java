@@ -63,27 +63,7 @@ public final class SimulationRun {
       if (isManaged) {
         workload.startNodeOperator();
       }
-      if (seed % 13 < 3 && initialFormat == FormatVersion.CURRENT) {
-        workload.startPartitionOperator();
-      }
-      if (seed % 7 < 2) {
-        workload.startPositionTokenUser();
-      }
-      if (seed % 11 < 3) {
-        workload.startProxies();
-      }
-      if (seed % 17 < 5) {
-        workload.startSharingReaders();
-      }
-      if (seed % 11 < 4) {
-        workload.startConditionalProducers();
-      }
-      if (seed % 13 < 3) {
-        workload.startShardInstances();
-      }
-      if (seed % 3 == 0) {
-        workload.startLateSender(new SeededRandom(~seed));
-      }
+      startOptionalClients(workload, seed, initialFormat);
       FaultGenerator faults = new FaultGenerator(cluster, log.logId(), faultParameters, random.createChild());
       if (initialFormat < FormatVersion.CURRENT) {
         faults.startRollingUpgrade(initialFormat);
@@ -115,6 +95,30 @@ public final class SimulationRun {
     return new RunResult(seed, Optional.ofNullable(failure), cluster.getTrace().getFingerprint(),
         cluster.getScheduler().getStepCount(), cluster.getScheduler().getNowNanos(), committedRecordCount,
         cluster.getCoverage());
+  }
+
+  private static void startOptionalClients(Workload workload, long seed, int initialFormat) {
+    if (seed % 13 < 3 && initialFormat == FormatVersion.CURRENT) {
+      workload.startPartitionOperator();
+    }
+    if (seed % 7 < 2) {
+      workload.startPositionTokenUser();
+    }
+    if (seed % 11 < 3) {
+      workload.startProxies();
+    }
+    if (seed % 17 < 5) {
+      workload.startSharingReaders();
+    }
+    if (seed % 11 < 4) {
+      workload.startConditionalProducers();
+    }
+    if (seed % 13 < 3) {
+      workload.startShardInstances();
+    }
+    if (seed % 3 == 0) {
+      workload.startLateSender(new SeededRandom(~seed));
+    }
   }
 
   /** Sets the faults of {@code store}, and returns the settings of a log that uses it. */
