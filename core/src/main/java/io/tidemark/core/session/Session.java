@@ -71,7 +71,8 @@ final class Session {
 
   Image toImage() {
     return new Image(sessionId, token, name, fenced, nextSequence, lastNumber, lastUseOffset,
-        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted, refusals, windowBatches);
+        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted, refusals,
+        windowBatches);
   }
 
   /** {@code archivedOffset} is 0 if nothing is archived. */
