@@ -104,3 +104,5 @@
 | [178 Cost per record](178-cost-per-record.md) | Wakeups against bytes; the interval of `coalescing=always` |
 | [186 The controller's event loop](186-controller-event-loop.md) | Its cost at 1,000 nodes, deferred reports, and the size of the catalog |
 | [187 Split votes at scale](187-split-votes-at-scale.md) | Why a few of thousands of elections took another timeout |
+| [166 Session window](166-session-window.md) | 32 batches of equal size, in place of one large batch per round trip |
+| [167 Prompt overload errors](167-prompt-overload.md) | Telling a sustained excess from a bulk load and from an outage |

@@ -27,3 +27,4 @@
 | [183 Many logs again](183-many-logs-again.md) | Shared segments, batches and rounds; an idle log of 4,096 partitions |
 | [179 Append path in turn](179-append-path-in-turn.md) | Against release 0.2.0 and BookKeeper; TLS and the Kafka listener |
 | [160 Full job on machines](160-full-job-on-machines.md) | Ten runs with 120 readers, from a collapse to one verified run |
+| [165 Append latency between machines](165-append-latency-between-machines.md) | The milliseconds of each stage, and each candidate by itself |
