@@ -9,3 +9,5 @@ sized batches, and CUBIC in place of BBR? The setup is that of entry 150.
 
 Second cluster: does a window of 32 batches, or batches of equal size, remove the producer's share of the delay? What do a smaller step, more bytes in flight,
 an earlier resend, a second copy and `TCP_NOTSENT_LOWAT` then gain, at 150,000/s and at 40,000/s?
+
+Third cluster: with default settings and stalls, what is the latency with each server leading, at 40,000/s, and at the highest rate, beside the probe, release 0.2.0 and Kafka?
