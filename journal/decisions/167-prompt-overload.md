@@ -15,7 +15,7 @@ must not reach a program that would have succeeded.
 | **Fail if the backlog keeps growing** | Chosen |
 
 The first three were rejected by reasoning. After a refusal, `OverloadDetector` looks at intervals of 1.5 s. One is an excess if the backlog grew while the
-buffer was never full, or if the backlog would outlast the timeout at the interval's rate. Two in a row fail the session, by the same path as the timeout:
+buffer was never full, or if the backlog would outlast the timeout at the interval's rate. Two in a row fail the session once its oldest record is 3 s old, by the same path as the timeout:
 only batches that the leader does not have are failed, and the others get their answers.
 
 - A bulk loader's backlog is constant or shrinks.

@@ -217,10 +217,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   private void checkOverload(long nowNanos) {
     Duration timeout = context.options.getOverloadTimeout();
-    if (nowNanos - overloadNanos < context.options.getAppendTimeout().toNanos()
-        && nowNanos - window.getFirst().creationNanos >= timeout.toNanos()) {
+    long waitNanos = nowNanos - window.getFirst().creationNanos;
+    if (nowNanos - overloadNanos < context.options.getAppendTimeout().toNanos() && waitNanos >= timeout.toNanos()) {
       failUnsentBatches("the node had no capacity within " + Units.formatDuration(timeout));
-    } else if (overloadDetector.isSustained() && context.options.failsOnSustainedOverload()) {
+    } else if (overloadDetector.isSustained(waitNanos) && context.options.failsOnSustainedOverload()) {
       failUnsentBatches("the session keeps exceeding its share, and sets no overloadTimeout to wait for");
     }
   }

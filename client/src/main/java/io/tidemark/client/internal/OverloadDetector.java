@@ -12,6 +12,8 @@ final class OverloadDetector {
   private static final int MAX_EXCESS_INTERVALS = 2;
   /** A batch that is acknowledged within this time of its first record shows that the backlog has ended. */
   private static final long MAX_NORMAL_WAIT_NANOS = Duration.ofMillis(250).toNanos();
+  /** The sessions with the largest excess reach this wait first, and their failure may leave enough for the others. */
+  private static final long MIN_FAILURE_WAIT_NANOS = Duration.ofSeconds(3).toNanos();
   private static final long MIN_OUTAGE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private enum State {
@@ -33,8 +35,9 @@ final class OverloadDetector {
     timeoutNanos = timeout.toNanos();
   }
 
-  boolean isSustained() {
-    return state == State.REFUSED && excessIntervalCount >= MAX_EXCESS_INTERVALS;
+  /** {@code waitNanos} is the age of the session's oldest unacknowledged record. */
+  boolean isSustained(long waitNanos) {
+    return state == State.REFUSED && excessIntervalCount >= MAX_EXCESS_INTERVALS && waitNanos >= MIN_FAILURE_WAIT_NANOS;
   }
 
   /** {@code silenceNanos} is the time for which the session has waited without an acknowledgement. */

@@ -30,7 +30,7 @@ class FairOverloadTest extends Scenario {
   private int lastRecordId;
 
   FairOverloadTest() {
-    updateSettings(Map.of("segment-bytes", "2MiB"));
+    updateSettings(Map.of("segment-bytes", "2MiB", "max-bytes", "256MiB"));
     cluster.getNodes().forEach(sender -> cluster.getNodes().stream().filter(receiver -> receiver != sender)
         .forEach(receiver -> cluster.getNetwork().getBandwidthLimits().limitLink(sender.getNodeId(),
             receiver.getNodeId(), LINK_BYTES_PER_SECOND)));
@@ -101,19 +101,19 @@ class FairOverloadTest extends Scenario {
   @Test
   void failsNoSessionForTheBacklogOfAnOutage() {
     List<SimulatedNode> majority = List.of(nodeB, nodeC, nodeD);
-    majority.forEach(SimulatedNode::stallDisk);
-    cluster.getScheduler().schedule(ofMillis(1500).toNanos(), () -> majority.forEach(SimulatedNode::resumeDisk));
+    cluster.getScheduler().schedule(ofMillis(200).toNanos(), () -> majority.forEach(SimulatedNode::stallDisk));
+    cluster.getScheduler().schedule(ofMillis(1700).toNanos(), () -> majority.forEach(SimulatedNode::resumeDisk));
 
     appendSteadily(ClientOptions.builder()).forEach(cluster::awaitResult);
   }
 
-  /** Three sessions each append 2.5 MB/s for 7 s. */
+  /** Three sessions each append 4.2 MB/s for 6 s. */
   private List<CompletableFuture<Long>> appendSteadily(ClientOptions.Builder options) {
     List<CheckedSession> sessions = Stream.generate(() -> openSession(options)).limit(3).toList();
     List<CompletableFuture<Long>> appends = new ArrayList<>();
-    for (long step = 0; step < 175; step++) {
+    for (long step = 0; step < 250; step++) {
       sessions.forEach(session -> appends.addAll(startAppends(session, 1)));
-      cluster.runFor(ofMillis(40));
+      cluster.runFor(ofMillis(24));
     }
     return appends;
   }
