@@ -114,7 +114,8 @@ final class CongestionDetector {
 
   private void sampleCarriedLoad(long confirmedBytes, long nowNanos) {
     if (congested || nowNanos - sampleStartNanos >= LOAD_SAMPLE_NANOS) {
-      carriedBytesPerNano = congested ? 0 : (double) (confirmedBytes - sampleStartBytes) / (nowNanos - sampleStartNanos);
+      carriedBytesPerNano =
+          congested ? 0 : (double) (confirmedBytes - sampleStartBytes) / (nowNanos - sampleStartNanos);
       sampleStartNanos = nowNanos;
       sampleStartBytes = confirmedBytes;
     }
