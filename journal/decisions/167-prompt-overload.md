@@ -22,4 +22,9 @@ only batches that the leader does not have are failed, and the others get their 
 - After a second without acknowledgements, the rule is off until the backlog has ended. The busiest session's backlog grows while the others drain theirs.
 - Setting either timeout turns the rule off, since the program has then said how long it waits. `append`, `bench` and the HTTP listener do.
 
+## What failed
+
+Without the minimum age, all sessions above their share failed together. At three times the load on limited links, on a machine with a load of 280, 55 of 60 producers
+ended and 2,898 appends/s remained. The age rises fastest in the sessions with the largest excess, so those now end first.
+
 A producer whose full buffer drains within the timeout still gets no error; it is slowed by `append` blocking.
