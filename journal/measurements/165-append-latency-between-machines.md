@@ -26,7 +26,7 @@ between the variants every 3 s. Each figure below is the median of 4 to 6 such i
 | Follower's flush | 1.0 / 6 | 1.1 / 5 |
 | Entry to commit | 16.1 / 34 | 14.7 / 94 |
 
-The right column's intervals met two slow periods of the hosts; the five other variants with equal batches had a commit p99 of 24 to 49.
+The right column's intervals met slow periods of the hosts; the five other variants with equal batches had a commit p99 of 24 to 49.
 The only large stage that the probe lacks is the producer's queue. The rest is five one-way trips, a flush, and the wait for the slowest of the last few routes.
 
 ## Candidates
