@@ -11,7 +11,7 @@ The simulator and limited links on one machine do not show that tail. Three clus
 
 The setup is that of entry 150. **These machines were far less steady.** Servers waited for up to 3.7 of their 8 cores, changing by the minute, and an empty packet's
 round trip under load was 5 to 7 ms. Within five minutes, the probe had 30 / 127 and 414 / 681 on the same machines. A trial build therefore switched all processes
-between the variants every 3 s. Each figure below is the median of 4 to 6 such intervals, without stalls. Times are in ms, as p50 / p99.
+between the variants every 3 s; its patch is in the commit "Keep the trial of append stages in history". Each figure below is the median of 4 to 6 such intervals, without stalls. Times are in ms, as p50 / p99.
 
 ## Stages
 
