@@ -215,8 +215,8 @@ public final class ClientOptions {
 
     /**
      * Sets how long a record may wait for an overloaded log before its session fails with {@code OVERLOADED}. Default,
-     * and at most: nine tenths of {@link #appendTimeout}. If neither is set, a session whose backlog keeps growing fails
-     * after about 4 s.
+     * and at most: nine tenths of {@link #appendTimeout}. If neither is set, a session whose backlog keeps growing
+     * fails after about 4 s.
      */
     public Builder overloadTimeout(Duration value) {
       overloadTimeout = checkTimeout("overloadTimeout", value);
