@@ -238,7 +238,8 @@ public final class FaultGenerator {
     BandwidthLimits limits = network.getBandwidthLimits();
     cluster.getTrace().writeLine(() -> "FAULT limits the bandwidth from node " + senderId);
     injectTemporarily(
-        () -> receiverIds.forEach(id -> limits.limitLink(senderId, id, random.drawLogUniform(50_000, 3_000_000))),
+        () -> receiverIds
+            .forEach(id -> limits.limitLink(senderId, id, (double) random.drawLogUniform(50_000, 3_000_000))),
         () -> receiverIds.forEach(id -> limits.removeLimit(senderId, id)));
   }
 
