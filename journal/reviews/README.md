@@ -23,3 +23,4 @@
 | [156 Archive](156-archive.md) | Records lost to a replaced store, restores, and the tests of the snapshot quota |
 | [157 Changed tests](157-changed-tests.md) | Weaker relay and filter tests, snapshot kinds of shards, and a changed shard count; by reading only |
 | [203 Payment features](203-payment-features.md) | Conditions, filters, shards and the outbox under faults; a refusal that HTTP reported as unknown |
+| [204 Shared segments](204-shared-segments.md) | Power losses with 40 quiet logs, upgrades, partition floors, and records lost by `archive retire` |
