@@ -20,7 +20,7 @@ One run of two minutes killed a leader four times, paused one for 7 s, and crash
 1. **Fixed: a refusal in a named HTTP session was `504 OUTCOME_UNKNOWN`**, without any fault, whenever the node reused the session: 389 times in the run.
    A client that repeats such a request on one node gets the same answer each time. A refusal is committed, which shows that the session was not fenced.
 2. **Documented: the shard count of a projection cannot change once the log is cut.** The new shards have no snapshots, and fail with `BELOW_FLOOR`.
-3. **Open: a shard's snapshot counts as "any kind".** With the consumer unregistered, `retention trim` cut to the newest snapshot, of shard 4 of 8. A cut between
+3. **Fixed since: a shard's snapshot counts as "any kind".** With the consumer unregistered, `retention trim` cut to the newest snapshot, of shard 4 of 8. A cut between
    the unregistration and the new registration can therefore cause finding 2.
 4. **Docs corrected.** The relay keeps rows until they are archived. After a change of the count, a projection can fail with `UNKNOWN_CONSUMER`, and an HTTP
    instance continues from the new checkpoints. The example's `project` exits when the database restarts.

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,6 +24,7 @@ public final class SnapshotCatalog {
   /** The kind of the snapshots that the log publishes itself under {@code snapshot-policy=position}. */
   static final String POSITION_KIND = "position";
 
+  private static final Pattern SHARD_KIND = Pattern.compile("(?<kind>.*)\\.(?<index>\\d{1,4})-of-(?<count>\\d{1,4})");
   private static final Comparator<SnapshotInfo> ORDER = Comparator.comparingLong(SnapshotInfo::offset)
       .thenComparingLong(SnapshotInfo::snapshotId);
 
@@ -68,6 +71,24 @@ public final class SnapshotCatalog {
   /** Returns the snapshot of {@code kind} with the highest offset; an empty kind matches all. */
   Optional<SnapshotInfo> findNewest(String kind) {
     return snapshots.reversed().stream().filter(snapshot -> kind.isEmpty() || snapshot.kind().equals(kind)).findFirst();
+  }
+
+  /** Returns the newest snapshot that covers all keys: alone, or with snapshots of the other shards that are as new. */
+  Optional<SnapshotInfo> findNewestOfAllKeys() {
+    Map<String, Set<String>> indexesByFamily = new HashMap<>();
+    for (SnapshotInfo snapshot : snapshots.reversed()) {
+      Matcher shard = SHARD_KIND.matcher(snapshot.kind());
+      if (!shard.matches()) {
+        return Optional.of(snapshot);
+      }
+      Set<String> indexes =
+          indexesByFamily.computeIfAbsent(shard.group("kind") + "/" + shard.group("count"), _ -> new HashSet<>());
+      indexes.add(shard.group("index"));
+      if (indexes.size() >= Integer.parseInt(shard.group("count"))) {
+        return Optional.of(snapshot);
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns what a reader restores from: its own kind, else what needs no particular kind of reader, else any. */

@@ -15,6 +15,7 @@ import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Precondition;
 import io.tidemark.protocol.model.RecordFilter;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,20 @@ class ShardCommandsTest {
     assertFailure(ErrorCode.CONDITION_FAILED, applyCommand(createOpenCommand(0, 2)));
     assertFailure(ErrorCode.CONDITION_FAILED, applyCommand(new ConsumerCommand.OpenConsumer("indexer:0")));
     assertThat(openShard(0, 1).checkpointOffset()).isZero();
+  }
+
+  @Test
+  void snapshotOfOneShardPermitsNoCutBeyondThoseOfTheOthers() {
+    var unclaimed = new RetentionFixture(Map.of());
+    unclaimed.applyLeaderCommand(unclaimed.state.createFormatCommand(FormatVersion.V3));
+    unclaimed.appendUnplanned(100);
+
+    unclaimed.publishExternal(90, "index.1-of-2");
+    unclaimed.publishExternal(80, "other.0-of-2");
+    assertThat(unclaimed.trimLog()).isZero();
+
+    unclaimed.publishExternal(40, "index.0-of-2");
+    assertThat(unclaimed.trimLog()).isEqualTo(40);
   }
 
   @Test
