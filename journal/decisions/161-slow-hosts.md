@@ -41,3 +41,14 @@ from none of 15 to 13, on the same machines.
 
 A proxy that is more than 2 s behind reads stripes from the replicas' disks, and each of four replicas reads the whole stream for it. Their budget of 300 to 512 MB/s per node
 kept two such proxies at just the stream's rate, so they never caught up. Stripes of consecutive offsets for cold reads would quadruple that capacity.
+
+## Two late corrections
+
+After the session window changed, two scenarios missed their limits. Both had passed by the luck of their seed, and both showed a real weakness.
+
+| Weakness | Change | Effect in five seeds |
+| --- | --- | --- |
+| A reader's first source kept a few slots behind its queue of the whole stream, which held up all others for a second | Such a source loses all slots, and stripes start after 0.15 s of congestion | Lag after 2 s: at most 9 ms, instead of up to 407. Earlier stripes alone left 475 |
+| Among six proxies a link carried 16 slots, so the slowest link limited a common catch-up to 1.6 times the stream | A proxy forwards at most its even part, here 12 | Current 2 to 3.5 s after a common pause of 1.5 s, instead of 3 to 3.5; 1.3 copies from the replicas instead of 1.1 |
+
+Moving the first source's slots as soon as it was overtaken, and spreading a root's slots over the replicas, gave mixed or worse results.

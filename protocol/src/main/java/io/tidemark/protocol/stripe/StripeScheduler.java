@@ -42,6 +42,9 @@ public final class StripeScheduler<K> {
   private static final double OVERLOAD_LAG_TICKS = 3;
   private static final double DRAIN_FRACTION = 0.15;
   private static final double MAX_MOVED_FRACTION = 0.6;
+  private static final double LONG_QUEUE_LAG_TICKS = 20;
+  private static final double LONG_QUEUE_LAG_FACTOR = 4;
+  private static final double LONG_QUEUE_SPEED_DEFICIT = 0.3;
   /**
    * How far a peer may be behind the median source, per hop. The replicas must still have its slots in their caches if
    * its backup is late too, since a stripe from disk costs a read of all slots.
@@ -252,6 +255,10 @@ public final class StripeScheduler<K> {
         .filter(source -> source.slotMask != 0 && !hasRootSlots(source) && tick >= source.nextReductionTick
             && isLagging(source, fastest))
         .max(Comparator.comparingDouble(source -> source.lagTicks)).ifPresent(slowest -> {
+          if (hasLongQueue(slowest, fastest)) {
+            replaceSource(slowest, List.of(slowest));
+            return;
+          }
           double fraction = slowest.isCongested && slowest.lagTicks >= OVERLOAD_LAG_TICKS
               ? Math.min(slowest.speedDeficit + DRAIN_FRACTION, MAX_MOVED_FRACTION)
               : 0;
@@ -260,6 +267,13 @@ public final class StripeScheduler<K> {
           }
           slowest.nextReductionTick = tick + (long) Math.min(slowest.lagTicks, MAX_REDUCTION_DELAY_TICKS);
         });
+  }
+
+  /** Returns whether even a few slots would wait behind the replica's queue until the others have filled the window. */
+  private boolean hasLongQueue(StripeSource replica, StripeSource fastest) {
+    return replica.isCongested && replica.speedDeficit > LONG_QUEUE_SPEED_DEFICIT
+        && replica.lagTicks >= Math.max(LONG_QUEUE_LAG_TICKS, 4 * transferTicks)
+        && replica.lagTicks > LONG_QUEUE_LAG_FACTOR * fastest.lagTicks;
   }
 
   private StripeSource selectTarget(StripeSource fastest) {
