@@ -131,9 +131,13 @@ final class AppendBuffer {
     minSendBytes = sizeBytes;
   }
 
+  synchronized boolean hasReadyBatch() {
+    return batches.size() > 1 || batches.size() == 1 && batches.getFirst().getSize() >= minSendBytes;
+  }
+
   /** Removes the first batch if it is ready to send. */
   synchronized @Nullable PendingBatch pollBatch() {
-    if (batches.isEmpty() || batches.size() == 1 && batches.getFirst().getSize() < minSendBytes) {
+    if (!hasReadyBatch()) {
       return null;
     }
     previousBatchBytes = batches.getFirst().getSize();
@@ -164,6 +168,10 @@ final class AppendBuffer {
   /** Returns a future that completes after all accepted records, or fails like the first of them that fails. */
   synchronized CompletableFuture<Response> getLastCompletion() {
     return lastCompletion;
+  }
+
+  synchronized long getBufferedBytes() {
+    return bufferedBytes;
   }
 
   synchronized boolean isFull() {
