@@ -2,7 +2,6 @@ package io.tidemark.client.internal;
 
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>
  * Invariants: {@code window} starts at the oldest batch that has not completed and holds at most
- * {@link Limits#SESSION_WINDOW_BATCHES}; no batch at or after {@code failedSequence} is sent.
+ * {@link SessionResponse.SessionOpened#getWindowBatches}; no batch at or after {@code failedSequence} is sent.
  */
 final class BatchSender implements Operation, LogRoute.Watcher {
   /** The answers that show that an attempt stored nothing. */
@@ -32,13 +31,6 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       ErrorCode.SESSION_FENCED, ErrorCode.UNKNOWN_LOG, ErrorCode.INVALID_ARGUMENT, ErrorCode.MALFORMED_REQUEST,
       ErrorCode.UNREACHABLE, ErrorCode.ACCESS_DENIED, ErrorCode.UNAUTHENTICATED, ErrorCode.UNSUPPORTED_VERSION);
 
-  /**
-   * Each unanswered batch raises the size of the next by this much. A busy session then does not wait a round trip to
-   * send, and a request is never spent on a few bytes. See journal/decisions/25-append-path.md and
-   * journal/measurements/92-second-speed-pass.md.
-   */
-  private static final long PIPELINE_STEP_BYTES = 1 << 10;
-
   private final ClientContext context;
   private final Response.LogLocation location;
   private final long sessionId;
@@ -46,7 +38,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final LogRoute route;
   private final AppendBuffer buffer;
   private final Deque<PendingBatch> window = new ArrayDeque<>();
-  private final SendWindow sendWindow = new SendWindow();
+  private final SendWindow sendWindow;
   private final Backoff backoff;
   private final Timer retryTimer;
   private final Timer timeoutTimer;
@@ -69,6 +61,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     // Both start too far in the past to count as recent.
     acknowledgementNanos = context.loop.getNanoTime() - context.options.getAppendTimeout().toNanos();
     overloadNanos = acknowledgementNanos;
+    sendWindow = new SendWindow(context.options, opened.getWindowBatches());
     route = context.getRoute(location);
     backoff = new Backoff(context.random);
     retryTimer = new Timer(context.loop, this::advance);
@@ -140,12 +133,13 @@ final class BatchSender implements Operation, LogRoute.Watcher {
         sendBatch(batch, leader);
       }
     }
-    while (failure == null && window.size() < maxBatchCount) {
+    while (failure == null && !sendWindow.isFull()) {
       PendingBatch batch = buffer.pollBatch();
       if (batch == null) {
         return;
       }
       window.addLast(batch);
+      sendWindow.addBatch(batch.getSize());
       try {
         batch.seal(context.options.getCompression());
       } catch (RuntimeException | Error e) {
@@ -155,13 +149,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
         context.loop.execute(this::advance);
         return;
       }
-      updateMinSendBytes();
+      buffer.setMinSendBytes(sendWindow.getMinSendBytes());
       sendBatch(batch, leader);
     }
-  }
-
-  private void updateMinSendBytes() {
-    buffer.setMinSendBytes(Math.max(0, window.size() + 1 - context.options.getBatchesInFlight()) * PIPELINE_STEP_BYTES);
   }
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
@@ -242,9 +232,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     List<PendingBatch> finished = new ArrayList<>();
     while (!window.isEmpty() && (window.getFirst().isAcknowledged()
         || window.getFirst().sequence >= failedSequence && window.getFirst().attempt == null)) {
+      sendWindow.removeBatch(window.getFirst().getSize());
       finished.add(window.removeFirst());
     }
-    updateMinSendBytes();
+    buffer.setMinSendBytes(sendWindow.getMinSendBytes());
     if (failure != null && window.isEmpty()) {
       for (PendingBatch batch = buffer.pollBatch(); batch != null; batch = buffer.pollBatch()) {
         finished.add(batch);

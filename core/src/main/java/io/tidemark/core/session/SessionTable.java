@@ -3,6 +3,7 @@ package io.tidemark.core.session;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Failure;
@@ -191,7 +192,8 @@ public final class SessionTable {
       session = new Session(
           new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of(),
               previous == null ? SequenceRanges.EMPTY : previous.takeNumbers(),
-              formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false, List.of()));
+              formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false, List.of(),
+              formatVersion >= FormatVersion.V3 ? Limits.SESSION_WINDOW_BATCHES : 0));
       addSession(session);
       // From format 2 on, replaced and anonymous sessions have a limit each, so neither kind displaces the other.
       expireSessions(
@@ -199,7 +201,7 @@ public final class SessionTable {
               && (formatVersion < FormatVersion.V2 || other.getName().isEmpty() == name.isEmpty()));
     }
     return new SessionResponse.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
-        getNumbers(name), session.getToken(), formatVersion >= FormatVersion.V2);
+        getNumbers(name), session.getToken(), formatVersion >= FormatVersion.V2, session.getWindowBatches());
   }
 
   private Response closeSession(long sessionId) {
