@@ -28,6 +28,7 @@ public final class ClientOptions {
   private final Duration requestTimeout;
   private final Duration appendTimeout;
   private final Duration overloadTimeout;
+  private final boolean failsOnSustainedOverload;
   private final int appendBufferBytes;
   private final int batchBytes;
   private final int batchesInFlight;
@@ -46,6 +47,7 @@ public final class ClientOptions {
     // The last tenth is for the answers to the batches that the leader already has.
     overloadTimeout =
         Collections.min(List.of(builder.overloadTimeout, appendTimeout.minus(appendTimeout.dividedBy(10))));
+    failsOnSustainedOverload = builder.failsOnSustainedOverload;
     appendBufferBytes = builder.appendBufferBytes;
     batchBytes = builder.batchBytes;
     batchesInFlight = builder.batchesInFlight;
@@ -89,6 +91,11 @@ public final class ClientOptions {
   /** See {@link Builder#overloadTimeout}. */
   public Duration getOverloadTimeout() {
     return overloadTimeout;
+  }
+
+  /** Returns whether neither {@link Builder#overloadTimeout} nor {@link Builder#appendTimeout} was set. */
+  public boolean failsOnSustainedOverload() {
+    return failsOnSustainedOverload;
   }
 
   /** See {@link Builder#appendBufferBytes}. */
@@ -139,6 +146,7 @@ public final class ClientOptions {
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration appendTimeout = Duration.ofSeconds(30);
     private Duration overloadTimeout = MAX_TIMEOUT;
+    private boolean failsOnSustainedOverload = true;
     private int appendBufferBytes = 32 << 20;
     private int batchBytes = 512 << 10;
     private int batchesInFlight = 1;
@@ -184,15 +192,18 @@ public final class ClientOptions {
     /** Sets how long a record may stay unacknowledged before its session fails. Default: 30 s. */
     public Builder appendTimeout(Duration value) {
       appendTimeout = checkTimeout("appendTimeout", value);
+      failsOnSustainedOverload = false;
       return this;
     }
 
     /**
      * Sets how long a record may wait for an overloaded log before its session fails with {@code OVERLOADED}. Default,
-     * and at most: nine tenths of {@link #appendTimeout}.
+     * and at most: nine tenths of {@link #appendTimeout}. If neither is set, a session whose backlog keeps growing fails
+     * after about 4 s.
      */
     public Builder overloadTimeout(Duration value) {
       overloadTimeout = checkTimeout("overloadTimeout", value);
+      failsOnSustainedOverload = false;
       return this;
     }
 

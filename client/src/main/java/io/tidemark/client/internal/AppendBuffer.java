@@ -166,6 +166,10 @@ final class AppendBuffer {
     return lastCompletion;
   }
 
+  synchronized long getBufferedBytes() {
+    return bufferedBytes;
+  }
+
   synchronized boolean isFull() {
     return rejection == null && bufferedBytes >= context.options.getAppendBufferBytes();
   }

@@ -39,6 +39,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final AppendBuffer buffer;
   private final Deque<PendingBatch> window = new ArrayDeque<>();
   private final SendWindow sendWindow;
+  private final OverloadDetector overloadDetector;
   private final Backoff backoff;
   private final Timer retryTimer;
   private final Timer timeoutTimer;
@@ -67,6 +68,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     retryTimer = new Timer(context.loop, this::advance);
     timeoutTimer = new Timer(context.loop, this::checkTimeout);
     buffer = new AppendBuffer(context, opened, this::advance);
+    overloadDetector = new OverloadDetector(buffer, context.options.getOverloadTimeout());
   }
 
   AppendBuffer getBuffer() {
@@ -191,8 +193,14 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     backoff.reset();
     route.countAcknowledgement();
     sendWindow.onAcknowledged();
-    acknowledgementNanos = context.loop.getNanoTime();
-    checkOverloadTimeout(acknowledgementNanos);
+    long nowNanos = context.loop.getNanoTime();
+    overloadDetector.recordAcknowledgement(batch, getSilenceNanos(nowNanos), nowNanos);
+    acknowledgementNanos = nowNanos;
+    checkOverload(nowNanos);
+  }
+
+  private long getSilenceNanos(long nowNanos) {
+    return Math.min(nowNanos - acknowledgementNanos, nowNanos - window.getFirst().creationNanos);
   }
 
   private void handleOverload(Failure refusal) {
@@ -202,21 +210,26 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     }
     overloadNanos = context.loop.getNanoTime();
     overloadReason = refusal.message();
-    checkOverloadTimeout(overloadNanos);
+    overloadDetector.recordRefusal(getSilenceNanos(overloadNanos), overloadNanos);
+    checkOverload(overloadNanos);
+  }
+
+  private void checkOverload(long nowNanos) {
+    Duration timeout = context.options.getOverloadTimeout();
+    if (nowNanos - overloadNanos < context.options.getAppendTimeout().toNanos()
+        && nowNanos - window.getFirst().creationNanos >= timeout.toNanos()) {
+      failUnsentBatches("the node had no capacity within " + Units.formatDuration(timeout));
+    } else if (overloadDetector.isSustained() && context.options.failsOnSustainedOverload()) {
+      failUnsentBatches("the session keeps exceeding its share, and sets no overloadTimeout to wait for");
+    }
   }
 
   /** Fails the batches that the leader does not have. The others get their answers, so no outcome is unknown. */
-  private void checkOverloadTimeout(long nowNanos) {
-    Duration timeout = context.options.getOverloadTimeout();
-    if (nowNanos - overloadNanos >= context.options.getAppendTimeout().toNanos()
-        || nowNanos - window.getFirst().creationNanos < timeout.toNanos()) {
-      return;
-    }
+  private void failUnsentBatches(String problem) {
     window.stream().filter(batch -> batch.attempt == null && !batch.isAcknowledged()).findFirst()
         .or(() -> Optional.ofNullable(buffer.peekBatch()))
         .ifPresent(batch -> recordFailure(batch.sequence, Failure.of(ErrorCode.OVERLOADED,
-            LogRoute.describeLog(location) + ": the node had no capacity within " + Units.formatDuration(timeout)
-                + " (" + overloadReason + "); retry later")));
+            LogRoute.describeLog(location) + ": " + problem + " (" + overloadReason + "); retry later")));
   }
 
   private void recordFailure(long sequence, Failure reason) {

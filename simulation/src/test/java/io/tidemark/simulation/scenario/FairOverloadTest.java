@@ -1,6 +1,7 @@
 package io.tidemark.simulation.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -11,6 +12,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.simulation.cluster.CheckedSession;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -65,10 +67,50 @@ class FairOverloadTest extends Scenario {
     cluster.runFor(OBSERVATION_TIME);
 
     assertThat(appends).allMatch(CompletableFuture::isDone);
-    List<ErrorCode> errors = appends.stream().filter(CompletableFuture::isCompletedExceptionally)
-        .map(append -> Failures.unwrapFailure(append.exceptionNow()).code()).toList();
+    List<ErrorCode> errors = listErrors(appends);
     assertThat(errors).containsOnly(ErrorCode.OVERLOADED);
     assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
+  }
+
+  @Test
+  void refusesASustainedExcessPromptlyByDefault() {
+    List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(appends).allMatch(CompletableFuture::isDone);
+    List<ErrorCode> errors = listErrors(appends);
+    assertThat(errors).containsOnly(ErrorCode.OVERLOADED);
+    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
+  }
+
+  @Test
+  void waitsOutASustainedExcessIfTheClientSetsATimeout() {
+    appendSteadily(ClientOptions.builder().overloadTimeout(TIMEOUT)).forEach(cluster::awaitResult);
+  }
+
+  @Test
+  void storesABulkLoadThatOutlastsTheDetectionOfAnExcess() {
+    long startNanos = cluster.getScheduler().getNowNanos();
+
+    startSessions(4, ClientOptions.builder(), 120).forEach(cluster::awaitResult);
+
+    assertThat(cluster.getScheduler().getNowNanos() - startNanos).isGreaterThan(ofSeconds(8).toNanos());
+  }
+
+  /** Three sessions each append 2.5 MB/s for 7 s. */
+  private List<CompletableFuture<Long>> appendSteadily(ClientOptions.Builder options) {
+    List<CheckedSession> sessions = Stream.generate(() -> openSession(options)).limit(3).toList();
+    List<CompletableFuture<Long>> appends = new ArrayList<>();
+    for (long step = 0; step < 175; step++) {
+      sessions.forEach(session -> appends.addAll(startAppends(session, 1)));
+      cluster.runFor(ofMillis(40));
+    }
+    return appends;
+  }
+
+  private static List<ErrorCode> listErrors(List<CompletableFuture<Long>> appends) {
+    return appends.stream().filter(CompletableFuture::isCompletedExceptionally)
+        .map(append -> Failures.unwrapFailure(append.exceptionNow()).code()).toList();
   }
 
   private List<CompletableFuture<Long>> startSessions(int count, ClientOptions.Builder options, int recordCount) {
