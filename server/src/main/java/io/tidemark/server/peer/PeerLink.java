@@ -41,7 +41,7 @@ public final class PeerLink implements ConnectionListener {
   private static final long PLAINTEXT_OFFLOAD_BYTES = 180_000_000;
 
   /** A link that sends this much between two receipts is busy for {@link #BUSY_NANOS}. */
-  private static final long BUSY_BYTES = 256 << 10;
+  private static final long BUSY_BYTES = 16 << 10;
   private static final long BUSY_NANOS = Duration.ofSeconds(15).toNanos();
 
   private final Network network;

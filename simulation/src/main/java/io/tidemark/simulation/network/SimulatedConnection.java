@@ -9,6 +9,7 @@ import io.netty.util.NetUtil;
 import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
@@ -47,7 +48,8 @@ final class SimulatedConnection implements Connection {
     this.eventLoop = eventLoop;
     this.peerHostId = peerHostId;
     this.connectionId = connectionId;
-    output = new PacketStream(network, owner.getHostId(), peerHostId, () -> peer == null || peer.acceptsData());
+    output = new PacketStream(network, owner.getHostId(), peerHostId, () -> peer == null || peer.acceptsData(),
+        () -> Objects.requireNonNull(peer).receiveFrameProgress());
   }
 
   @Override
@@ -230,6 +232,19 @@ final class SimulatedConnection implements Connection {
         buffer.release();
       }
     });
+  }
+
+  private void receiveFrameProgress() {
+    if (!closed && acceptsData()) {
+      eventLoop.execute(() -> {
+        if (!closed) {
+          if (isAccepted && getQueuedBytes() == 0) {
+            send(0, Response.DONE);
+          }
+          getListener().onFrameProgress(this);
+        }
+      });
+    }
   }
 
   private void answerWithReset() {
