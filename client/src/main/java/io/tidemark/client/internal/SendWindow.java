@@ -37,7 +37,8 @@ final class SendWindow {
   }
 
   boolean isFull() {
-    return batchCount >= getMaxBatchCount() || sizeBytes >= MAX_BYTES && batchCount >= Limits.FORMAT_2_SESSION_WINDOW_BATCHES;
+    return batchCount >= getMaxBatchCount()
+        || sizeBytes >= MAX_BYTES && batchCount >= Limits.FORMAT_2_SESSION_WINDOW_BATCHES;
   }
 
   /**

@@ -67,7 +67,8 @@ final class Session {
 
   Image toImage() {
     return new Image(sessionId, token, name, fenced, nextSequence, lastNumber, lastUseOffset,
-        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted, refusals, windowBatches);
+        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted, refusals,
+        windowBatches);
   }
 
   SessionInfo toInfo() {

@@ -46,7 +46,8 @@ public sealed interface SessionResponse extends Response {
     }
 
     public SessionOpened withNumbers(SequenceRanges newNumbers) {
-      return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken, listsBatches, windowBatches);
+      return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken, listsBatches,
+          windowBatches);
     }
   }
 

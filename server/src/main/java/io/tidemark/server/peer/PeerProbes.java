@@ -71,9 +71,10 @@ public final class PeerProbes {
               ? OptionalLong.of(durationNanos)
               : OptionalLong.empty());
     }).thenCompose(durations -> {
-      CompletableFuture<Long> ownNanos = LeadershipPolicy.findFasterNodes(durations, PING_TIMEOUT.toNanos(), 0).isEmpty()
-          ? CompletableFuture.completedFuture(PING_TIMEOUT.toNanos())
-          : timeOwnLinks(new NodeRequest.ProbeLinks(peerIds, requiredCount));
+      CompletableFuture<Long> ownNanos =
+          LeadershipPolicy.findFasterNodes(durations, PING_TIMEOUT.toNanos(), 0).isEmpty()
+              ? CompletableFuture.completedFuture(PING_TIMEOUT.toNanos())
+              : timeOwnLinks(new NodeRequest.ProbeLinks(peerIds, requiredCount));
       return ownNanos.thenApply(nanos -> {
         durations.put(ownNodeId, nanos);
         return durations;
