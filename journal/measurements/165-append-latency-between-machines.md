@@ -6,3 +6,6 @@ On separate machines, 150,000 appends/s have a p50 of 14 to 18 ms and a p99 of 6
 The simulator and limited links on one machine do not show that tail. Which stage holds those milliseconds: the producer's queue, the leader's, a route or a flush?
 And what does each of these gain by itself: relaying for all followers, smaller runs, more rounds in flight, a longer resend timeout, a relay cost by latency, evenly
 sized batches, and CUBIC in place of BBR? The setup is that of entry 150.
+
+Second cluster: does a window of 32 batches, or batches of equal size, remove the producer's share of the delay? What do a smaller step, more bytes in flight,
+an earlier resend, a second copy and `TCP_NOTSENT_LOWAT` then gain, at 150,000/s and at 40,000/s?
