@@ -84,3 +84,5 @@
 | [161 Slow hosts](161-slow-hosts.md) | Backups, trials and pacing among proxies on uneven machines |
 | [185 Partitions inherit before a cut](185-partitions-inherit-before-a-cut.md) | Why an interrupted registration loses nothing |
 | [180 Shared segments](180-shared-segments.md) | Writing quiet logs once; epochs, compaction and its limits |
+| [166 Session window](166-session-window.md) | 32 batches of equal size, in place of one large batch per round trip |
+| [167 Prompt overload errors](167-prompt-overload.md) | Telling a sustained excess from a bulk load and from an outage |

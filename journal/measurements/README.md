@@ -24,3 +24,4 @@
 | [108 Cost of the format 3 fixes](108-cost-of-the-format-3-fixes.md) | The whole job on unlimited links, in turn with release 0.2.0 |
 | [150 Relays on separate machines](150-relays-on-separate-machines.md) | Replication and the read tier at the full rate |
 | [158 Full job](158-full-job.md) | 120 readers behind proxies |
+| [165 Append latency between machines](165-append-latency-between-machines.md) | The milliseconds of each stage, and each candidate by itself |

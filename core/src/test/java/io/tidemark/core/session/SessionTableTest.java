@@ -15,6 +15,8 @@ import io.tidemark.protocol.model.SequenceRanges;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionTableTest {
   private SessionTable table = new SessionTable();
@@ -32,6 +34,24 @@ class SessionTableTest {
     assertThat(checkBatch(sessionId, 1)).isEqualTo(new SessionResponse.Appended(55));
     assertThat(checkBatch(sessionId, 2)).isNull();
     assertRefused(checkBatch(sessionId, 3), ErrorCode.SEQUENCE_GAP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 8", "3, 32"})
+  void remembersAsManyBatchesAsTheOpeningHasPromised(int formatVersion, int windowBatches) {
+    EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
+    var opened = (SessionResponse.SessionOpened) table.applyCommand(entry, 0, "alice",
+        new SessionCommand.OpenSession(""), 1024, formatVersion);
+    for (int sequence = 0; sequence < 50; sequence++) {
+      table.recordBatch(opened.sessionId(), sequence, LogRequest.NO_NUMBER, 100 + sequence);
+    }
+
+    table = SessionTable.decode(table.captureState().get());
+
+    assertThat(opened.getWindowBatches()).isEqualTo(windowBatches);
+    assertThat(checkBatch(opened.sessionId(), 50 - windowBatches))
+        .isEqualTo(new SessionResponse.Appended(150 - windowBatches));
+    assertRefused(checkBatch(opened.sessionId(), 49 - windowBatches), ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

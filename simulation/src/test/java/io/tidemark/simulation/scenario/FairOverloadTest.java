@@ -10,6 +10,7 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.simulation.cluster.CheckedSession;
+import io.tidemark.simulation.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +96,15 @@ class FairOverloadTest extends Scenario {
     startSessions(4, ClientOptions.builder(), 120).forEach(cluster::awaitResult);
 
     assertThat(cluster.getScheduler().getNowNanos() - startNanos).isGreaterThan(ofSeconds(8).toNanos());
+  }
+
+  @Test
+  void failsNoSessionForTheBacklogOfAnOutage() {
+    List<SimulatedNode> majority = List.of(nodeB, nodeC, nodeD);
+    majority.forEach(SimulatedNode::stallDisk);
+    cluster.getScheduler().schedule(ofMillis(1500).toNanos(), () -> majority.forEach(SimulatedNode::resumeDisk));
+
+    appendSteadily(ClientOptions.builder()).forEach(cluster::awaitResult);
   }
 
   /** Three sessions each append 2.5 MB/s for 7 s. */
