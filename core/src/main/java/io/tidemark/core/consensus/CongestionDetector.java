@@ -87,20 +87,32 @@ final class CongestionDetector {
       linkBytesPerNano = (double) deliveredBytes / (now - backlogStartNanos);
       backoffNanos = Math.clamp(now - lastChangeNanos < TRIAL_NANOS ? backoffNanos * BACKOFF_FACTOR : 0,
           MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-      // The jitter separates the followers' trials, so that a failed one delays no commit.
-      nextTrialNanos = now + backoffNanos + context.host().nextRandom(backoffNanos);
+      scheduleTrial(now);
       lastChangeNanos = now;
       congested = true;
       backlogged = false;
     }
   }
 
-  /** Ends the congestion if the load has fallen below the link's bandwidth, or it is time to measure that again. */
-  void checkRecovery(double appendBytesPerNano, long nowNanos) {
+  /**
+   * Ends the congestion if the load has fallen below the link's bandwidth, or it is time to measure that again.
+   *
+   * @param isRelayMissing postpones that trial, because it takes another relay out of use
+   */
+  void checkRecovery(double appendBytesPerNano, boolean isRelayMissing, long nowNanos) {
+    if (congested && isRelayMissing && nowNanos - nextTrialNanos >= 0
+        && nowNanos - lastChangeNanos < MAX_BACKOFF_NANOS) {
+      scheduleTrial(nowNanos);
+    }
     if (congested && nowNanos - lastChangeNanos >= MIN_BACKOFF_NANOS
         && (nowNanos - nextTrialNanos >= 0 || appendBytesPerNano <= MAX_UTILIZATION * linkBytesPerNano)) {
       congested = false;
       lastChangeNanos = nowNanos;
     }
+  }
+
+  /** The jitter separates the followers' trials, so that a failed one delays no commit. */
+  private void scheduleTrial(long nowNanos) {
+    nextTrialNanos = nowNanos + backoffNanos + context.host().nextRandom(backoffNanos);
   }
 }

@@ -173,7 +173,7 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
   }
 
   @Override
-  public void paceCatchUp(long readBytes, Runnable onResume) {
+  public void paceCatchUp(long readBytes, long readNanos, Runnable onResume) {
     onResume.run();
   }
 
