@@ -219,7 +219,7 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets the unanswered batches from which the next must hold 1 KiB for each batch too many. Default: 1. */
+    /** Sets the unanswered batches from which a small one waits a third of the round trip, at most 4 ms. Default: 1. */
     public Builder batchesInFlight(int value) {
       batchesInFlight = checkRange("batchesInFlight", value, 1, Limits.SESSION_WINDOW_BATCHES);
       return this;

@@ -131,9 +131,13 @@ final class AppendBuffer {
     minSendBytes = sizeBytes;
   }
 
+  synchronized boolean hasReadyBatch() {
+    return batches.size() > 1 || batches.size() == 1 && batches.getFirst().getSize() >= minSendBytes;
+  }
+
   /** Removes the first batch if it is ready to send. */
   synchronized @Nullable PendingBatch pollBatch() {
-    if (batches.isEmpty() || batches.size() == 1 && batches.getFirst().getSize() < minSendBytes) {
+    if (!hasReadyBatch()) {
       return null;
     }
     previousBatchBytes = batches.getFirst().getSize();

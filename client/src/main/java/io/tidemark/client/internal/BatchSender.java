@@ -43,6 +43,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final Backoff backoff;
   private final Timer retryTimer;
   private final Timer timeoutTimer;
+  private final Timer pacingTimer;
   private @Nullable NodeInfo target;
   private @Nullable Failure failure;
   private @Nullable AppendException firstException;
@@ -67,6 +68,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     backoff = new Backoff(context.random);
     retryTimer = new Timer(context.loop, this::advance);
     timeoutTimer = new Timer(context.loop, this::checkTimeout);
+    pacingTimer = new Timer(context.loop, this::advance);
     buffer = new AppendBuffer(context, opened, this::advance);
     overloadDetector = new OverloadDetector(buffer, context.options.getOverloadTimeout());
   }
@@ -138,10 +140,11 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     while (failure == null && !sendWindow.isFull()) {
       PendingBatch batch = buffer.pollBatch();
       if (batch == null) {
+        schedulePacedBatch();
         return;
       }
       window.addLast(batch);
-      sendWindow.addBatch(batch.getSize());
+      sendWindow.addBatch(batch.getSize(), context.loop.getNanoTime());
       try {
         batch.seal(context.options.getCompression());
       } catch (RuntimeException | Error e) {
@@ -151,8 +154,25 @@ final class BatchSender implements Operation, LogRoute.Watcher {
         context.loop.execute(this::advance);
         return;
       }
-      buffer.setMinSendBytes(sendWindow.getMinSendBytes());
+      updateMinSendBytes();
       sendBatch(batch, leader);
+    }
+  }
+
+  private void updateMinSendBytes() {
+    buffer.setMinSendBytes(sendWindow.getMinSendBytes(sendWindow.getPacingDelayNanos(context.loop.getNanoTime()) > 0));
+  }
+
+  /**
+   * Sets the timer for a batch that is paced. A session that keeps sending small batches sets it ahead, so that its next
+   * record need not wake the loop. Without the timer, that record must.
+   */
+  private void schedulePacedBatch() {
+    buffer.setMinSendBytes(sendWindow.getMinSendBytes(false));
+    long delayNanos = sendWindow.getPacingDelayNanos(context.loop.getNanoTime());
+    if (buffer.hasReadyBatch() || delayNanos > 0 && sendWindow.hasSmallBatchesInFlight()) {
+      pacingTimer.scheduleIfIdle(delayNanos);
+      updateMinSendBytes();
     }
   }
 
@@ -192,8 +212,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     progressFrameCount = context.connections.getFrameCount();
     backoff.reset();
     route.countAcknowledgement();
-    sendWindow.onAcknowledged();
     long nowNanos = context.loop.getNanoTime();
+    sendWindow.onAcknowledged(nowNanos - batch.sendNanos);
     overloadDetector.recordAcknowledgement(batch, getSilenceNanos(nowNanos), nowNanos);
     acknowledgementNanos = nowNanos;
     checkOverload(nowNanos);
@@ -248,13 +268,14 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       sendWindow.removeBatch(window.getFirst().getSize());
       finished.add(window.removeFirst());
     }
-    buffer.setMinSendBytes(sendWindow.getMinSendBytes());
+    updateMinSendBytes();
     if (failure != null && window.isEmpty()) {
       for (PendingBatch batch = buffer.pollBatch(); batch != null; batch = buffer.pollBatch()) {
         finished.add(batch);
       }
       retryTimer.cancel();
       timeoutTimer.cancel();
+      pacingTimer.cancel();
       context.removeOperation(this);
     }
     return finished;

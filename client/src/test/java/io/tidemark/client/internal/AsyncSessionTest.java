@@ -47,12 +47,42 @@ class AsyncSessionTest {
     Request first = appendAndTakeRequest();
     appendAndTakeRequest();
     List<CompletableFuture<Long>> waiting = List.of(appendRecord(1), appendRecord(1), appendRecord(1));
-    assertThat(cluster.takeRequests(100)).isEmpty();
+    assertThat(cluster.takeRequests(0)).isEmpty();
 
     first.answer(new SessionResponse.Appended(0));
 
-    assertThat(RecordBatches.getRecordCount(Unpooled.wrappedBuffer(cluster.takeRequest(0).payload()), 0)).isEqualTo(3);
+    assertThat(countRecords(cluster.takeRequest(0))).isEqualTo(3);
     assertThat(waiting).noneMatch(CompletableFuture::isDone);
+  }
+
+  @Test
+  void sendsSmallBatchesOneThirdOfTheRoundTripApart() {
+    for (int index = 0; index < 50; index++) {
+      answerAfterMillis(appendAndTakeRequest(), 9);
+    }
+    appendAndTakeRequest();
+    appendAndTakeRequest();
+
+    for (int index = 0; index < 3; index++) {
+      appendRecord(1);
+      assertThat(cluster.takeRequests(2)).isEmpty();
+      appendRecord(1);
+      assertThat(countRecords(cluster.takeRequest(1))).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void forgetsTheRoundTripOfAnOutageAtTheFirstPromptAnswer() {
+    for (int index = 0; index < 10; index++) {
+      answerAfterMillis(appendAndTakeRequest(), 300);
+    }
+    answerAfterMillis(appendAndTakeRequest(), 3);
+    appendAndTakeRequest();
+    appendAndTakeRequest();
+
+    appendRecord(1);
+
+    assertThat(cluster.takeRequests(1)).hasSize(1);
   }
 
   @Test
@@ -205,8 +235,10 @@ class AsyncSessionTest {
   void timesOutSentRecordsAsUnknownAndUnsentOnesAsAbsent() {
     CompletableFuture<Long> sent = appendRecord(1);
     cluster.takeRequest(0);
-    appendAndTakeRequest();
-    CompletableFuture<Long> unsent = appendRecord(1);
+    for (int count = 1; count < Limits.FORMAT_2_SESSION_WINDOW_BATCHES; count++) {
+      appendRecord(MAX_RECORD_BYTES);
+    }
+    CompletableFuture<Long> unsent = appendRecord(MAX_RECORD_BYTES);
     cluster.loop.advanceMillis(TIMEOUT.toMillis() - 1);
     assertThat(sent).isNotDone();
 
@@ -301,6 +333,15 @@ class AsyncSessionTest {
 
     assertThat(cluster.getFrameCount()).isEqualTo(frameCount);
     assertThat(cluster.loop.getTaskCount()).isZero();
+  }
+
+  private void answerAfterMillis(Request request, long millis) {
+    cluster.loop.advanceMillis(millis);
+    request.answer(new SessionResponse.Appended(getSequence(request)));
+  }
+
+  private static int countRecords(Request request) {
+    return RecordBatches.getRecordCount(Unpooled.wrappedBuffer(request.payload()), 0);
   }
 
   private AsyncSession openSession() {

@@ -11,19 +11,20 @@ class SendWindowTest {
 
   @Test
   void sendsTheFirstBatchAtAnySizeAndSmallOnesInSteps() {
-    assertThat(window.getMinSendBytes()).isZero();
+    assertThat(window.getMinSendBytes(true)).isZero();
     addBatches(3, 100);
 
-    assertThat(window.getMinSendBytes()).isEqualTo(3 << 10);
+    assertThat(window.getMinSendBytes(true)).isEqualTo(24 << 10);
+    assertThat(window.getMinSendBytes(false)).isLessThan(100);
   }
 
   @Test
   void keepsBatchesEqualOnceHalfTheSlotsAreUsed() {
     addBatches(16, 40_000);
-    assertThat(window.getMinSendBytes()).isEqualTo(40_000);
+    assertThat(window.getMinSendBytes(false)).isEqualTo(40_000);
 
     addBatches(8, 40_000);
-    assertThat(window.getMinSendBytes()).isEqualTo(120_000);
+    assertThat(window.getMinSendBytes(false)).isEqualTo(120_000);
   }
 
   @Test
@@ -40,7 +41,7 @@ class SendWindowTest {
 
   private void addBatches(int count, int batchBytes) {
     for (int index = 0; index < count; index++) {
-      window.addBatch(batchBytes);
+      window.addBatch(batchBytes, 0);
     }
   }
 }
