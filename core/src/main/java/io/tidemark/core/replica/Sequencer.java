@@ -217,7 +217,10 @@ final class Sequencer {
     }
     int rangeCount = DataEntries.getStoredRanges(batch, state.getRetention().getFormatVersion()).size();
     int entryBytes = openBatchBytes + batch.getSize() + DataEntries.computeRangeBytes(openRangeCount + rangeCount);
-    if (entryBytes > Math.min(leader.getMaxMessageBytes(), state.getRetention().getSegmentBytes())) {
+    if (entryBytes > Math.min(leader.getMaxMessageBytes(), state.getRetention().getSegmentBytes())
+        || exceedsSegment(EntryHeader.BYTES + DataEntries.computePayloadBytes(openBatches.size() + 1,
+            openBatchBytes + batch.getSize(), true, openRangeCount + rangeCount))) {
+      // Full segments need no truncation, which would discard blocks and make a reused file allocate them again.
       appendOpenBatches();
     }
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
@@ -402,12 +405,15 @@ final class Sequencer {
   }
 
   private EntryHeader appendEntry(EntryType type, int recordCount, ByteBuf frame) {
-    long position = leader.getTail().bytePosition();
-    boolean startsSegment = position + frame.writerIndex() - segmentStartPosition > state.getRetention()
-        .chooseSegmentBytes(raft.getSegments());
+    boolean startsSegment = exceedsSegment(frame.writerIndex());
     if (startsSegment) {
-      segmentStartPosition = position;
+      segmentStartPosition = leader.getTail().bytePosition();
     }
     return leader.appendEntry(type, startsSegment, recordCount, frame);
+  }
+
+  private boolean exceedsSegment(int frameBytes) {
+    long usedBytes = leader.getTail().bytePosition() - segmentStartPosition;
+    return usedBytes + frameBytes > state.getRetention().chooseSegmentBytes(raft.getSegments());
   }
 }
