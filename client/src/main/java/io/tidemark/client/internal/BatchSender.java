@@ -160,6 +160,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   }
 
   private void updateMinSendBytes() {
+ if (io.tidemark.protocol.X.K == 0) { buffer.setMinSendBytes(sendWindow.getMinSendBytes(true)); return; }
     buffer.setMinSendBytes(sendWindow.getMinSendBytes(sendWindow.getPacingDelayNanos(context.loop.getNanoTime()) > 0));
   }
 
@@ -168,6 +169,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
    * record need not wake the loop. Without the timer, that record must.
    */
   private void schedulePacedBatch() {
+ if (io.tidemark.protocol.X.K == 0) return;
     buffer.setMinSendBytes(sendWindow.getMinSendBytes(false));
     long delayNanos = sendWindow.getPacingDelayNanos(context.loop.getNanoTime());
     if (buffer.hasReadyBatch() || delayNanos > 0 && sendWindow.hasSmallBatchesInFlight()) {
@@ -177,7 +179,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   }
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
-    batch.sendNanos = context.loop.getNanoTime();
+    batch.sendNanos = context.loop.getNanoTime(); io.tidemark.protocol.X.s(1,sessionId,batch.sequence,batch.creationNanos);
     batch.attempt = context.connections.send(leader.address(),
         batch.createRequest(location.logId(), sessionId, sessionToken, batch.equals(window.peekFirst())),
         batch.retainPayload(), (response, unused) -> handleResponse(batch, leader, response));
@@ -208,7 +210,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   }
 
   private void acknowledgeBatch(PendingBatch batch, long baseOffset) {
-    batch.baseOffset = baseOffset;
+    batch.baseOffset = baseOffset; io.tidemark.protocol.X.s(2,sessionId,batch.sequence,batch.getRecordCount());
     progressFrameCount = context.connections.getFrameCount();
     backoff.reset();
     route.countAcknowledgement();

@@ -13,11 +13,11 @@ final class SendWindow {
    * While earlier batches are unanswered, the next is paced: it waits this fraction of the round trip after the previous
    * one. That bounds both a session's requests and its records' delay. See journal/decisions/177-paced-batches.md.
    */
-  private static final int PACED_BATCHES_PER_ROUND_TRIP = 3;
+  private static final double PACED_BATCHES_PER_ROUND_TRIP = io.tidemark.protocol.X.K;
   /** Longer waits would save few requests. */
   private static final long MAX_PACING_NANOS = 4_000_000;
   /** A batch that holds this much for each unanswered one is worth a request, and is not paced. */
-  private static final long PIPELINE_STEP_BYTES = 8 << 10;
+  private static final long PIPELINE_STEP_BYTES = io.tidemark.protocol.X.STEP;
   private static final long INITIAL_ROUND_TRIP_NANOS = 3_000_000;
   private static final int ROUND_TRIP_SMOOTHING_FACTOR = 8;
   /** Further batches would only wait in the memory of the leader. */
@@ -63,7 +63,7 @@ final class SendWindow {
 
   /** Returns for how long the next batch is still paced, or at most 0. */
   long getPacingDelayNanos(long nowNanos) {
-    long intervalNanos = Math.min(roundTripNanos / PACED_BATCHES_PER_ROUND_TRIP, MAX_PACING_NANOS);
+    long intervalNanos = Math.min((long) (roundTripNanos / PACED_BATCHES_PER_ROUND_TRIP), MAX_PACING_NANOS);
     return getExcessCount() <= 0 ? 0 : lastSendNanos + intervalNanos - nowNanos;
   }
 

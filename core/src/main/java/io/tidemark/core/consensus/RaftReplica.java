@@ -429,7 +429,7 @@ public final class RaftReplica {
     if (leader != null) {
       leader.sendMessages();
     } else {
-      contact.sendProgress(isCoalescingWithoutReaders());
+      contact.sendProgress(io.tidemark.protocol.X.NOTICE ? !context.host().hasReaders() && barriers.isEmpty() : isCoalescingWithoutReaders());
     }
     readReplicaStreams.sendMessages(leader != null);
   }

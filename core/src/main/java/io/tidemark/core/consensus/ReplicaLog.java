@@ -180,7 +180,7 @@ final class ReplicaLog {
     }
     memberships.onEntryAppended(entry);
     cache.addEntry(entry, host.getNanoTime());
-    storage.appendEntry(entry);
+    storage.appendEntry(entry); io.tidemark.protocol.X.t(6,entry.getIndex(),entry.header().startsSegment()?1:0);
     unflushedBytes += entry.getSize();
     bytesSinceFlushStart += entry.getSize();
     recordMemoryUsage();
@@ -241,7 +241,7 @@ final class ReplicaLog {
       host.recordFlush(host.getNanoTime() - flush.startNanos);
       unflushedBytes -= flush.sizeBytes;
       recordMemoryUsage();
-      durableHardState = flush.hardState;
+      durableHardState = flush.hardState; io.tidemark.protocol.X.t(9,flush.position.index(),0);
       watermarks.advanceDurable(new DurablePoint(flush.position));
       onDurable.run();
     });

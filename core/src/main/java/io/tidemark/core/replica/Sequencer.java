@@ -50,7 +50,7 @@ final class Sequencer {
    * Proposals that arrive while this many rounds are uncommitted share the next round. More rounds only queue behind
    * the replicas' flushes, and cost more system calls; see journal/decisions/25-append-path.md.
    */
-  private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+  private static final int MAX_ROUNDS_IN_FLIGHT = io.tidemark.protocol.X.ROUNDS;
   /**
    * The same while many logs compete, and the fixed cost of an entry limits the throughput; see
    * journal/measurements/60-many-logs-profile.md.
@@ -137,7 +137,7 @@ final class Sequencer {
     }
   }
 
-  void onEntryApplied(EntryHeader header, Response entryResponse) {
+  void onEntryApplied(EntryHeader header, Response entryResponse) { io.tidemark.protocol.X.t(5,header.index(),header.payloadBytes());
     while (!pendingResponses.isEmpty() && pendingResponses.getFirst().index() <= header.index()) {
       PendingResponse answer = pendingResponses.removeFirst();
       answer.onResponse()
@@ -218,7 +218,7 @@ final class Sequencer {
     int rangeCount = DataEntries.getStoredRanges(batch, state.getRetention().getFormatVersion()).size();
     int entryBytes = openBatchBytes + batch.getSize() + DataEntries.computeRangeBytes(openRangeCount + rangeCount);
     if (entryBytes > Math.min(leader.getMaxMessageBytes(), state.getRetention().getSegmentBytes())
-        || exceedsSegment(EntryHeader.BYTES + DataEntries.computePayloadBytes(openBatches.size() + 1,
+        || io.tidemark.protocol.X.FILL && exceedsSegment(EntryHeader.BYTES + DataEntries.computePayloadBytes(openBatches.size() + 1,
             openBatchBytes + batch.getSize(), true, openRangeCount + rangeCount))) {
       // Full segments need no truncation, which would discard blocks and make a reused file allocate them again.
       appendOpenBatches();
@@ -248,7 +248,7 @@ final class Sequencer {
   private void addOpenBatch(Proposal.Batch batch, long baseOffset, ProducerHeader header, SessionTable sessions) {
     LogRequest.Append append = batch.append();
     sessions.recordBatch(append.sessionId(), append.sequence(), append.lastNumber(), baseOffset, header);
-    openBatches.add(batch);
+    openBatches.add(batch); io.tidemark.protocol.X.s(4,append.sessionId(),append.sequence(),leader.getTail().getIndex()+1);
     hasOpenDigest |= DataEntries.hasDigest(batch, state.getRetention().getFormatVersion());
     openBatchBytes += batch.getSize();
     openRecordCount += batch.getRecordCount();

@@ -38,7 +38,7 @@ public final class PeerLink implements ConnectionListener {
   /** A TLS link that sends this much between two receipts is worth a thread handoff per message. */
   private static final long TLS_OFFLOAD_BYTES = 16 << 20;
   /** The same without TLS: 200 MB/s. See journal/decisions/25-append-path.md. */
-  private static final long PLAINTEXT_OFFLOAD_BYTES = 180_000_000;
+  private static final long PLAINTEXT_OFFLOAD_BYTES = io.tidemark.protocol.X.OFFLOAD * 1_000_000L;
 
   /** A link that sends this much between two receipts is busy for {@link #BUSY_NANOS}. */
   private static final long BUSY_BYTES = 16 << 10;

@@ -51,7 +51,7 @@ final class AppendHandlers {
       responder.respond(Failure.of(ErrorCode.INVALID_ARGUMENT, "sessionId=" + append.sessionId() + " is negative"));
       return;
     }
-    int largestRecordBytes;
+    int largestRecordBytes; io.tidemark.protocol.X.s(3,append.sessionId(),append.sequence(),0);
     try {
       largestRecordBytes = RecordBatches.validateBatch(batch);
       NumberRange.validateRanges(append.numberRanges(), RecordBatches.getRecordCount(batch, batch.readerIndex()),

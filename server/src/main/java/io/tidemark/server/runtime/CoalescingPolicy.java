@@ -22,7 +22,7 @@ public final class CoalescingPolicy {
   private static final int FULL_LOAD_ENTRY_COUNT = 300;
   private static final long MAX_ITERATION_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
   /** See journal/decisions/178-cost-setting.md. */
-  private static final long ALWAYS_ITERATION_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
+  private static final long ALWAYS_ITERATION_INTERVAL_NANOS = io.tidemark.protocol.X.ITER * 1000L;
 
   private final CoalescingMode mode;
   private final LongConsumer setIterationInterval;

@@ -5,7 +5,7 @@ package io.tidemark.server.runtime;
  * producers, and those before it write to its busy peer connections.
  */
 public record LoopLayout(int loopCount) {
-  private static final int MAX_INGEST_LOOPS = 2;
+  private static final int MAX_INGEST_LOOPS = io.tidemark.protocol.X.INGEST;
   private static final int MAX_OFFLOAD_LOOPS = 5;
 
   /** Returns the loop that owns the log's replica. */

@@ -138,7 +138,7 @@ public final class PacedDeleter implements AutoCloseable {
       for (long size = channel.size(); size > 0 && !isSpaceLow.getAsBoolean(); size -= STEP_BYTES) {
         long startNanos = System.nanoTime();
         // Blocks are discarded when the journal commits, so steps without a flush would add up to one large discard.
-        channel.truncate(Math.max(0, size - STEP_BYTES)).force(true);
+        channel.truncate(Math.max(0, size - STEP_BYTES)).force(true); io.tidemark.protocol.X.t(24,startNanos,0);
         Thread.sleep(Duration.ofNanos(
             Math.clamp(PAUSE_FACTOR * (System.nanoTime() - startNanos), MIN_PAUSE_NANOS, MAX_PAUSE_NANOS)));
       }

@@ -53,6 +53,7 @@ final class RealFileHandle implements FileHandle {
 
   @Override
   public void flush() throws IOException {
+    if (io.tidemark.protocol.X.NOSYNC && !isDirect()) return;
     callChecked(Libc.FDATASYNC, 0, 0);
   }
 

@@ -112,6 +112,7 @@ public final class RealFileSystem implements FileSystem {
 
   @Override
   public void delete(Path path) throws IOException {
+    if (io.tidemark.protocol.X.NODELETE && path.toFile().length() < 1 << 20 && path.toString().matches(".*(index|checkpoint)")) return;
     if (deleter == null) {
       Files.deleteIfExists(path);
     } else {
@@ -122,7 +123,7 @@ public final class RealFileSystem implements FileSystem {
   @Override
   public void flushDirectory(Path directory) throws IOException {
     try (RealFileHandle handle = openHandle(directory, RealFileHandle.O_RDONLY)) {
-      handle.flushMetadata();
+      long t0=System.nanoTime(); if (!io.tidemark.protocol.X.NOSYNC) handle.flushMetadata(); io.tidemark.protocol.X.t(25,t0,0);
     }
   }
 

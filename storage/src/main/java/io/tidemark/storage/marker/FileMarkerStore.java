@@ -66,7 +66,7 @@ public final class FileMarkerStore implements PersistentMarkerStore {
   public CompletableFuture<Boolean> writePersistentMarker(Supplier<NodeMarker> marker) {
     return CompletableFuture.supplyAsync(() -> {
       try {
-        writeFile(marker.get());
+     long t0=System.nanoTime();  if (!io.tidemark.protocol.X.NOMARKER) writeFile(marker.get()); io.tidemark.protocol.X.t(23,t0,0);
         if (lastWriteFailed) {
           LOGGER.info("the marker {} is current again", getPath());
         }

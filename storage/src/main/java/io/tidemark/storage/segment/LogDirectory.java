@@ -166,9 +166,9 @@ public final class LogDirectory {
   public void trimSegment(Segment segment, LogTail end) throws IOException {
     long usedBytes = Blocks.alignUp(segment.getFilePosition(end));
     FileSystem.FileStatus status = fileSystem.getStatus(getPath(segment));
-    if (!status.isShared() && status.sizeBytes() - usedBytes > usedBytes / MAX_UNUSED_DIVISOR) {
+    if (!io.tidemark.protocol.X.NOTRIM && !status.isShared() && status.sizeBytes() - usedBytes > usedBytes / MAX_UNUSED_DIVISOR) {
       try (FileHandle file = fileSystem.openFile(getPath(segment), OpenOption.WRITE)) {
-        file.truncate(usedBytes);
+     long t0=System.nanoTime();   file.truncate(usedBytes); io.tidemark.protocol.X.t(26,t0,0);
       }
     }
   }

@@ -132,7 +132,7 @@ public final class LogMaintenance {
   }
 
   /** A deletion needs only the checkpoints up to the new start, and appends may be waiting for its space. */
-  private void runBatch(Batch batch) throws IOException {
+  private void runBatch(Batch batch) throws IOException { if (io.tidemark.protocol.X.STAGGER > 0) java.util.concurrent.locks.LockSupport.parkNanos((Thread.currentThread().getName().charAt(5) - '0') * io.tidemark.protocol.X.STAGGER * 1_000_000L);
     synchronized (this) {
       if (openBatch == batch) {
         openBatch = null;
@@ -141,7 +141,7 @@ public final class LogMaintenance {
     LogDirectory directory = batch.directory;
     unwrittenCheckpoints.addAll(batch.checkpoints);
     writeCheckpointsUpToStart(batch);
-    deleteSegments(directory, batch.startIndex, true);
+ long t0=System.nanoTime();   deleteSegments(directory, batch.startIndex, true); if (batch.startIndex>0) io.tidemark.protocol.X.t(20,t0,0);
     batch.deletionCallbacks.forEach(scope::postCallback);
     try {
       writeCheckpoints(batch, Long.MAX_VALUE);
@@ -178,8 +178,8 @@ public final class LogMaintenance {
       LogTail tail = request.checkpoint().tail();
       if (tail.getIndex() <= maxIndex) {
         if (request.directory() == batch.directory && tail.getIndex() >= batch.directory.getStartIndex()) {
-          sealSegmentsBefore(batch.directory, tail);
-          batch.directory.writeCheckpoint(request.checkpoint().encodeState());
+      long t0=System.nanoTime();    sealSegmentsBefore(batch.directory, tail);
+          batch.directory.writeCheckpoint(request.checkpoint().encodeState()); io.tidemark.protocol.X.t(21,t0,0);
         }
         requests.remove();
         scope.postCallback(request.onDurable());

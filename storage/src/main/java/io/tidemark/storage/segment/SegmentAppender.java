@@ -70,7 +70,7 @@ public final class SegmentAppender implements Closeable {
   public void flush() throws IOException {
     if (!unwrittenParts.isEmpty()) {
       blocks.appendBytes(unwrittenParts);
-      unwrittenParts.clear();
+      unwrittenParts.clear(); io.tidemark.protocol.X.t(10,0,0);
       flushRequired = true;
     }
     if (flushRequired) {

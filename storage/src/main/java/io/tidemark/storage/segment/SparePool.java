@@ -88,7 +88,7 @@ public final class SparePool {
         deletedFileCount--;
         spareLimit = Math.min(spareLimit + 1, MAX_SPARE_LIMIT);
       }
-      publishSpares(directory, prepareSpare(directory, null).stream().toList());
+   long t0=System.nanoTime();   publishSpares(directory, prepareSpare(directory, null).stream().toList()); io.tidemark.protocol.X.t(22,t0,0);
     }
   }
 

@@ -216,7 +216,7 @@ public final class LogWriter implements Closeable {
 
   private void flushGroup() throws IOException {
     if (appender != null) {
-      appender.flush();
+      io.tidemark.protocol.X.t(7,tail.getIndex(),0); appender.flush(); io.tidemark.protocol.X.t(8,tail.getIndex(),0);
     }
     if (directoryFlushNeeded) {
       context.fileSystem().flushDirectory(directory.getPath());
