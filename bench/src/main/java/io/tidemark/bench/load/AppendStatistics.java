@@ -1,5 +1,6 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.protocol.Trial;
 import io.tidemark.bench.group.ProcessGroup;
 import io.tidemark.bench.workload.Workload;
 import java.io.IOException;
@@ -76,6 +77,9 @@ public final class AppendStatistics {
 
   void recordAcknowledgement(int logIndex, long intendedNanos, long nowNanos) {
     timeline.recordAcknowledgement(intendedNanos, nowNanos - intendedNanos);
+    if (Trial.ENABLED && (intendedNanos >> 4) % 4 == 0) {
+      Trial.record("ack", nowNanos - intendedNanos);
+    }
     if (workload.isMeasured(intendedNanos)) {
       Latencies.record(latencies, nowNanos - intendedNanos);
       latenciesByLog.recordLatency(logIndex, nowNanos - intendedNanos);

@@ -1,5 +1,6 @@
 package io.tidemark.client.internal;
 
+import io.tidemark.protocol.Trial;
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
@@ -57,6 +58,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private long progressFrameCount;
   private long acknowledgementNanos;
   private long overloadNanos;
+  private long smoothedBytes;
   private String overloadReason = "";
   private volatile long lastNumber;
 
@@ -155,13 +157,17 @@ final class BatchSender implements Operation, LogRoute.Watcher {
         context.loop.execute(this::advance);
         return;
       }
+      smoothedBytes += (window.stream().mapToLong(PendingBatch::getSize).sum() - smoothedBytes) / 16;
       updateMinSendBytes();
       sendBatch(batch, leader);
     }
   }
 
   private void updateMinSendBytes() {
-    buffer.setMinSendBytes(Math.max(0, window.size() + 1 - context.options.getBatchesInFlight()) * PIPELINE_STEP_BYTES);
+    long count = Math.max(0, window.size() + 1 - context.options.getBatchesInFlight());
+    long divisor = Trial.get("pace", 0);
+    buffer.setMinSendBytes(Math.max(count * Trial.get("step", PIPELINE_STEP_BYTES),
+        divisor == 0 ? 0 : smoothedBytes * count / divisor));
   }
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
@@ -197,6 +203,11 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   private void acknowledgeBatch(PendingBatch batch, long baseOffset) {
     batch.baseOffset = baseOffset;
+    for (int index = 0; Trial.ENABLED && index < (batch.getSize() + context.random.nextInt(8192)) / 8192; index++) {
+      Trial.record("cqueue", batch.sendNanos - batch.creationNanos);
+      Trial.record("crtt", context.loop.getNanoTime() - batch.sendNanos);
+      Trial.record("cbytes", batch.getSize() * 1000L);
+    }
     progressFrameCount = context.connections.getFrameCount();
     backoff.reset();
     route.countAcknowledgement();

@@ -1,5 +1,6 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.Trial;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -34,6 +35,15 @@ final class ByteWindow {
   void addSpan(long lastIndex, long spanBytes, long sentNanos) {
     spans.add(new Span(lastIndex, spanBytes, sentNanos));
     sizeBytes += spanBytes;
+  }
+
+  void trace(String name, long index, long now) {
+    for (Span span : spans) {
+      if (!Trial.ENABLED || span.lastIndex() > index) {
+        break;
+      }
+      Trial.record(name, now - span.sentNanos());
+    }
   }
 
   void confirmUpTo(long index) {

@@ -1,5 +1,6 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.Trial;
 import io.tidemark.protocol.message.ConsensusMessage;
 import java.time.Duration;
 import java.util.HashMap;
@@ -150,7 +151,7 @@ final class FollowerRoutes {
   long getResendTimeoutNanos() {
     return latencyNanos == 0
         ? 2 * directLink.getTargetLatencyNanos()
-        : Math.max(MIN_RESEND_TIMEOUT_NANOS, latencyNanos + Math.max(latencyNanos, 4 * deviationNanos));
+        : Math.max(Trial.get("rto", 4) * 1_000_000, latencyNanos + Math.max(latencyNanos, 4 * deviationNanos));
   }
 
   /**
@@ -202,6 +203,8 @@ final class FollowerRoutes {
     // A probe is faster than entries, so it counts only while nothing else can correct a timeout that is too short.
     if (confirmed != null && (confirmed.sizeBytes() > 0 || !reachable)) {
       long sampleNanos = now - confirmed.sentNanos();
+      Trial.record("r" + relayId + ">" + nodeId, sampleNanos);
+      route.latencyNanos += (sampleNanos - route.latencyNanos) / 8;
       long confirmedBytes = previousBytes - route.getPendingBytes();
       catchUpWindowBytes = Math.clamp(
           catchUpWindowBytes

@@ -1,5 +1,6 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.Trial;
 import static io.tidemark.core.Invariants.checkInvariant;
 
 import io.tidemark.core.log.Entry;
@@ -239,6 +240,7 @@ final class ReplicaLog {
     storage.flush(() -> {
       PendingFlush flush = pendingFlushes.removeFirst();
       host.recordFlush(host.getNanoTime() - flush.startNanos);
+      Trial.record("flush", host.getNanoTime() - flush.startNanos);
       unflushedBytes -= flush.sizeBytes;
       recordMemoryUsage();
       durableHardState = flush.hardState;

@@ -163,6 +163,7 @@ final class Replicator implements EntrySender.Destination {
     lastProgressNanos = lastReplyNanos;
     if (progress.durable().index() > durable.getIndex()) {
       durable = new DurablePoint(progress.durable());
+      unflushed.trace("dur" + nodeId, durable.getIndex(), context.getNanoTime());
       unflushed.confirmUpTo(durable.getIndex());
     }
     confirmReceived(progress.receivedIndex());

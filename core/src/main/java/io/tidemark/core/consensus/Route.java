@@ -28,6 +28,7 @@ final class Route {
   private long lastSentNanos;
   private boolean wasLate;
   private boolean usable;
+  long latencyNanos;
 
   long getPendingBytes() {
     return pendingBytes;

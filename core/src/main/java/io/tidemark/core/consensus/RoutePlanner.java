@@ -1,5 +1,6 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.Trial;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.protocol.FormatVersion;
@@ -77,7 +78,7 @@ final class RoutePlanner {
   /** Returns the size up to which new entries share a message. */
   int getMaxRunBytes() {
     return relaying
-        ? Math.clamp((long) (appendBytesPerNano * RUN_NANOS), MIN_RUN_BYTES, EntrySender.MAX_MESSAGE_BYTES)
+        ? Math.clamp((long) (appendBytesPerNano * 1000 * Trial.get("run", 1000)), MIN_RUN_BYTES, EntrySender.MAX_MESSAGE_BYTES)
         : EntrySender.MAX_MESSAGE_BYTES;
   }
 
@@ -106,7 +107,7 @@ final class RoutePlanner {
       if (!isBehind(follower)) {
         follower.getDirectLink().checkRecovery(appendBytesPerNano, now);
       }
-      follower.setRelayed(mayRelay && (mode != RelayMode.AUTO || follower.getDirectLink().isCongested()));
+      follower.setRelayed(mayRelay && (mode != RelayMode.AUTO || Trial.get("rot", 0) == 1 || follower.getDirectLink().isCongested()));
       relaying |= follower.mayReorder() && (follower.isResponsive(now) || !isBehind(follower));
     }
     sendableIndex = relaying ? findSendableIndex() : log.getTail().getIndex();
@@ -275,6 +276,7 @@ final class RoutePlanner {
       return;
     }
     target.setResending(true);
+    Trial.record("resend", 1);
     log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, firstIndex), Math.min(lastIndex, log.getTail().getIndex()),
         EntrySender.MAX_MESSAGE_BYTES, entries -> {
           target.setResending(false);
@@ -335,7 +337,10 @@ final class RoutePlanner {
       double share = route.getPendingBytes() / (target.sumPendingBytes() + 1.0);
       if (route.isUsable()) {
         hasUsableRoute = true;
-        usableShares += share;
+        long cost = Trial.get("cost", 0);
+        double delay = route.latencyNanos / 1e10 * (1 + route.getPendingBytes() / (double) getMaxRunBytes());
+        usableShares = cost == 0 ? usableShares + share : cost == 1 ? usableShares + delay
+            : Math.max(usableShares, delay * route.latencyNanos / 1e8);
       } else if (canServe(relay, target)) {
         hasStalledRoute = true;
         stalledShares += share;
@@ -351,6 +356,7 @@ final class RoutePlanner {
     if (target.mayReorder()) {
       transmitRun(entries, target, List.of(target));
     } else {
+      Trial.record("direct" + target.getNodeId(), Entry.sumSizes(entries) * 1000);
       target.recordUntrackedSend(entries.getLast().getIndex());
       context.outbox().send(target.getNodeId(), createAppend(entries), Entry.retainFrames(entries));
     }
@@ -362,6 +368,7 @@ final class RoutePlanner {
     long lastIndex = entries.getLast().getIndex();
     var transmission = new Route.Transmission(++lastSequence, entries.getFirst().getIndex(), lastIndex, sizeBytes,
         context.getNanoTime(), entries.size() == 1 ? Math.max(1, sizeBytes / getMaxRunBytes()) : 1);
+    Trial.record("via" + relay.getNodeId(), sizeBytes * 1000);
     List<Integer> targetIds = addTransmission(transmission, relay, receivers);
     var message = new ConsensusMessage.RoutedEntries(createAppend(entries), relay.getNodeId(), lastSequence);
     if (relay.hasReceived(lastIndex) && !receivers.contains(relay)) {

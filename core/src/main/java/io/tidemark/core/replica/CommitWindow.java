@@ -1,5 +1,6 @@
 package io.tidemark.core.replica;
 
+import io.tidemark.protocol.Trial;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -45,6 +46,7 @@ final class CommitWindow {
   void onEntryCommitted(long startPosition, long endPosition, long nowNanos) {
     while (!rounds.isEmpty() && rounds.getFirst().endPosition() <= endPosition) {
       Round round = rounds.removeFirst();
+      Trial.record("commit", nowNanos - round.startNanos());
       if (round.isUnqueued()) {
         // One slow round at the start of an overload must not set the interval for all of it.
         intervalNanos = Math.clamp(2 * (nowNanos - round.startNanos()), MAX_DELAY_NANOS, intervalNanos * 5 / 4);

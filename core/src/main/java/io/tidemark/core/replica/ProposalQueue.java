@@ -40,6 +40,7 @@ final class ProposalQueue {
   private final Map<Long, Flow> flowsBySessionId = new HashMap<>();
   private final Flow commandFlow = new Flow();
   private long virtualTime;
+  long lastArrivalNanos;
   private long arrivalCount;
   private long queuedBytes;
   private long lastExpiryNanos;
@@ -72,6 +73,7 @@ final class ProposalQueue {
   Proposal removeNext() {
     Item item = items.remove();
     virtualTime = item.startTag();
+    lastArrivalNanos = item.arrivalNanos();
     releaseItem(item);
     return item.proposal();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.core.replica;
 
+import io.tidemark.protocol.Trial;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.condition.ConditionChecker;
 import io.tidemark.core.consensus.Leader;
@@ -106,7 +107,7 @@ final class Sequencer {
   /** Appends the queued proposals, if it is time for a round. */
   void appendQueuedProposals(boolean isCoalescing, int clusterFormat) {
     conditions.updateKeyTable();
-    int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT;
+    int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : (int) Trial.get("rounds", MAX_ROUNDS_IN_FLIGHT);
     // A round of this size starts without waiting, so that a long round trip does not limit throughput.
     int fullRoundBytes = leader.getMaxMessageBytes() / 2;
     if (queue.isEmpty() || !leader.isReady()
@@ -127,7 +128,10 @@ final class Sequencer {
     while (!queue.isEmpty() && leader.canAppend() && deletionIndex <= raft.getWatermarks().getVisible().getIndex()
         && leader.getTail().bytePosition() + openBatchBytes - visiblePosition < window.getLimitBytes()) {
       switch (queue.removeNext()) {
-        case Proposal.Batch batch -> admitBatch(batch, speculativeSessions);
+        case Proposal.Batch batch -> {
+          Trial.record("lqueue", leader.getNanoTime() - queue.lastArrivalNanos);
+          admitBatch(batch, speculativeSessions);
+        }
         case Proposal.Control control -> appendControl(control, speculativeSessions);
       }
     }

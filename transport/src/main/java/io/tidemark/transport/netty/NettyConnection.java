@@ -1,5 +1,6 @@
 package io.tidemark.transport.netty;
 
+import io.tidemark.protocol.Trial;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
@@ -66,6 +67,9 @@ final class NettyConnection implements Connection {
   private boolean flushScheduled;
   private boolean keepAliveScheduled;
   private boolean moving;
+  private long currentAlgorithm;
+  private static final io.netty.channel.unix.RawUnixChannelOption TCP_CONGESTION =
+      new io.netty.channel.unix.RawUnixChannelOption("cc", 6, 13, 5);
   private boolean closed;
 
   NettyConnection(NettyEventLoop eventLoop, ByteBufAllocator allocator, String peerName) {
@@ -340,6 +344,13 @@ final class NettyConnection implements Connection {
   private void flushFrames() {
     flushScheduled = false;
     if (channel != null && channel.isActive()) {
+      long algorithm = Trial.get("cubic", 0);
+      if (algorithm != currentAlgorithm) {
+        currentAlgorithm = algorithm;
+        channel.config().setOption(TCP_CONGESTION,
+            java.nio.ByteBuffer.allocateDirect(5).put((algorithm == 1 ? "cubic" : algorithm == 2 ? "reno\0" : "bbr\0\0")
+                .getBytes(java.nio.charset.StandardCharsets.US_ASCII)).flip());
+      }
       outboundQueue.flushTo(channel, this::handleException);
       reportHeldMemory();
     }
