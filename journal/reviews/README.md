@@ -24,3 +24,4 @@
 | [157 Changed tests](157-changed-tests.md) | Weaker relay and filter tests, snapshot kinds of shards, and a changed shard count; by reading only |
 | [203 Payment features](203-payment-features.md) | Conditions, filters, shards and the outbox under faults; a refusal that HTTP reported as unknown |
 | [204 Shared segments](204-shared-segments.md) | Power losses with 40 quiet logs, upgrades, partition floors, and records lost by `archive retire` |
+| [206 Changed tests](206-changed-tests.md) | Snapshots of shards and filters, shared reads of a cluster and its copy, and gaps in test coverage; by reading only |
