@@ -175,6 +175,11 @@ final class ClientContext {
     }
   }
 
+  /** Identifies the cluster also by its addresses, since a running copy of it has the same ids. */
+  String identifyClusterCopy() {
+    return connections.identifyCluster() + bootstrap.stream().map(Address::toString).sorted().toList();
+  }
+
   /** Returns the bootstrap nodes and the learned ones in random order, those that have failed recently last. */
   List<Address> shuffleContacts() {
     return copyShuffled(contacts).stream().sorted(Comparator.comparing(connections::isSuspected)).toList();

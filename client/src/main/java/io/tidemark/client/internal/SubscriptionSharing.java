@@ -97,7 +97,7 @@ final class SubscriptionSharing implements SharedReads.Listener {
   boolean startSharing() {
     if (member == null && isSourceRemote) {
       member = context.sharedReads.addMember(
-          new SharedReads.LogKey(context.connections.identifyCluster(), context.usesTls, logId), this,
+          new SharedReads.LogKey(context.identifyClusterCopy(), context.usesTls, logId), this,
           openSequence);
       if (lastDelivery != null) {
         // A new member has no borrower, so the released buffer is not used.

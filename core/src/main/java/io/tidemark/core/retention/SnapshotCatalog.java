@@ -25,6 +25,8 @@ public final class SnapshotCatalog {
   static final String POSITION_KIND = "position";
 
   private static final Pattern SHARD_KIND = Pattern.compile("(?<kind>.*)\\.(?<index>\\d{1,4})-of-(?<count>\\d{1,4})");
+  /** The suffixes are those that {@link io.tidemark.protocol.model.RecordFilter} adds to a kind. */
+  private static final Pattern FILTERED_KIND = Pattern.compile(".*\\.[0-9a-f]{16}(\\.\\d+-of-\\d+)?");
   private static final Comparator<SnapshotInfo> ORDER = Comparator.comparingLong(SnapshotInfo::offset)
       .thenComparingLong(SnapshotInfo::snapshotId);
 
@@ -77,6 +79,9 @@ public final class SnapshotCatalog {
   Optional<SnapshotInfo> findNewestOfAllKeys() {
     Map<String, Set<String>> indexesByFamily = new HashMap<>();
     for (SnapshotInfo snapshot : snapshots.reversed()) {
+      if (FILTERED_KIND.matcher(snapshot.kind()).matches()) {
+        continue;
+      }
       Matcher shard = SHARD_KIND.matcher(snapshot.kind());
       if (!shard.matches()) {
         return Optional.of(snapshot);
@@ -91,15 +96,25 @@ public final class SnapshotCatalog {
     return Optional.empty();
   }
 
-  /** Returns what a reader restores from: its own kind, else what needs no particular kind of reader, else any. */
+  /**
+   * Returns what a reader restores from: its own kind, else what needs no particular kind of reader, else any of all
+   * records.
+   */
   Optional<SnapshotInfo> findRestorable(String kind) {
     return findRestorable(kind, _ -> true);
   }
 
   /** Like {@link #findRestorable(String)}, among the newest snapshots of each kind that {@code isEligible} accepts. */
   Optional<SnapshotInfo> findRestorable(String kind, Predicate<SnapshotInfo> isEligible) {
-    return Stream.of(kind.isEmpty() ? POSITION_KIND : kind, POSITION_KIND, SnapshotInfo.DEFAULT_KIND, "")
-        .flatMap(candidate -> findNewest(candidate).stream()).filter(isEligible).findFirst();
+    Stream<SnapshotInfo> preferred =
+        Stream.of(kind.isEmpty() ? POSITION_KIND : kind, POSITION_KIND, SnapshotInfo.DEFAULT_KIND)
+            .flatMap(candidate -> findNewest(candidate).stream());
+    Stream<SnapshotInfo> other = snapshots.reversed().stream().filter(SnapshotCatalog::coversAllRecords).limit(1);
+    return Stream.concat(preferred, other).filter(isEligible).findFirst();
+  }
+
+  private static boolean coversAllRecords(SnapshotInfo snapshot) {
+    return !SHARD_KIND.matcher(snapshot.kind()).matches() && !FILTERED_KIND.matcher(snapshot.kind()).matches();
   }
 
   boolean hasSnapshotAt(long offset) {
