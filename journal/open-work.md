@@ -1,28 +1,25 @@
 # Open work
 
-What is unfinished, unexplained or next, as of `a9b84152`. Disk format 3 is the only new version of release 0.3.0, and is not released yet.
+What is unfinished, unexplained or next, as of `355f25ac`. Disk format 3 is the only new version of release 0.3.0, and is not released yet.
 
 ## Correctness, first
 
 | Item | State |
 | --- | --- |
-| An interrupted registration on a partitioned log leaves partitions that can be cut | Reproduced ([review](reviews/README.md), 154). Each partition must learn the log's consumers before a cut. No fix was tried |
-| A sharded consumer's instance keeps its shard count after a new registration, and can checkpoint past unread records | [By reading](reviews/157-changed-tests.md); no row or test. Compare the count after `OpenConsumer` |
-| Two teams' sharded consumers can declare one snapshot kind, and restore each other's state | The same. `SnapshotKindCheck` sees the kind without its shard suffix |
-| `cluster restore` brings deleted logs back | Reproduced (review 156). Mark the deletion in the manifest |
-| An archive store that is swapped before the first commit, or between the leader's check and the commit | By reading; no row or test |
-| A filtered HTTP consumer without matches holds the floor; HTTP and dry runs reject a sharded consumer's name | Known-issue rows without tests |
+| **Campaign seed 872 makes no progress** | One of 3,000 seeds; no row or test. A replica that started without its state wins a unanimous election with 27 entries, and never sends its followers those that they lack (they reject index 27 with hints 8 and 20). Probably it cannot read them back |
+| **`PartitionedClientsSuite` failed once** | A librdkafka consumer got no assignment within 60 s, while two CI runs shared the machine. The cause is unknown |
+| One fault run failed `DECISIONS_RECORDED` | Probably the recorder's omission of a registration with an unknown outcome, which is fixed. The history was not kept |
 | A Kafka reader with `assign` skips records after a restore | Given up, with an attempt and a [proof](bugs/kafka/kafka-topic-ids-miss-restore.md) |
 | A token misses a restore that looks like a power loss, after a wrong clock and 256 leaderships | Given up; recorded restores are fixed |
 | Commands behind a retained record cannot be cut | Given up, with a [proof](bugs/cluster/plain-use-stops-log.md), a row and a test |
+| A full log on full disks refuses a first snapshot above its quota | A row and a test |
 
-**No independent test on real processes yet:** the route planner and the control connection, fair overload, the append path's changes, conditional appends,
-filters and sharded consumers. The command-line options of the last three have never run, and neither has a lease's expiry. `FiltersAndShardsTest`,
-`PartitionedClientsSuite` and the proxies' case of `ProcessFaultsIT` have not had five runs in a row. The mutants have not run together, several new ones
-never, and the external reproduction scripts not since `98c7fc7d`.
+**No independent test on real processes yet:** the route planner and control connection, the session window and prompt overload errors, catch-up, batched peer messages, Kafka
+through proxies, shared subscriptions, and the flat forwarding. The key that keeps a cluster's copy from sharing reads has no test. The mutants have not run together, and
+`slow-peer-keeps-slots` and `proxy-fetches-old-stripes` never. `run-upgrade` last ran before the session window and the batched messages.
 
-**Tests that became weaker** are listed in reviews 151, 153, 156 and 157, and must be made as strict again. The worst is `LimitedBandwidthTest`, whose failing
-limit on the catch-up's p99 became an expected failure.
+**Tests that are weaker than before:** `FailoverCostTest` (3 s above 300 nodes), `FileDamage` (excuses `shared/`), `StorageWorkload`, `AsyncSubscriptionTest` (idle requests), and
+the mutant `unknown-activation-discards-replica`. `LimitedBandwidthTest` and `ProxyRecoveryTest` pass with their seed, but not with every other.
 
 Smaller, and without a test:
 
@@ -37,65 +34,46 @@ Smaller, and without a test:
 - `session list` against 0.2.0 reports `NO_QUORUM`. `consumer checkpoint LOG NAME 0` on a re-created log prints offset 0.
 - `RELEASE_COMMIT=45135c7 fault-tests/run-upgrade` was not run, and should fail at the end, since format 3 refuses that release's clients.
 - After a kill during the creation of the vote table, the next start needs 32 KiB free.
-- While a deletion waits, `consumer unregister` without `--partition` works but reports `OUTCOME_UNKNOWN`.
 - Above 80% of its budget, a log refuses Kafka commits that change only metadata.
-- Campaigns check no timestamp lookups, and have no bandwidth limits, partitions or shards. The history checker lacks the archive, partitions and shards.
+- Campaigns check no timestamp lookups. In format 3 they run shards and partitions only together with an archive ([review 206](reviews/206-changed-tests.md)).
+- The history checker has no partitioned proxy, changed stripe history or cycle. `ProcessFaultsIT` never runs with `key-conditions=false`.
+- Re-registered shards show Kafka's `awaits resume`. A deletion that waits for the archive first says "no majority answered".
+- 400 paused readers at different offsets exhaust a proxy's direct memory. That and a starved leader have rows without tests.
 
 ## Unexplained
 
-- One of 15 stalls on an existing cluster counted no blocked flush, although acknowledgements stopped.
-- One campaign failed `IntactDiskIsNotRolledBack` in seed 1231 near `39924365`, but a clean build of that commit passes it. The suspected
-  cause was scripted and fixed.
-- One of three runs of `stall` had a p99 of 1.3 s, without an election (entry 150).
-- CPU time per election doubles at 1,000 simulated nodes.
+- **Replication on limited links had an append p99 of 17.5 ms instead of 5.9,** in one short run after the session window and the rule for pausing hosts. Bisect it.
+- With 500 partitions on 100 machines, the median append takes over 200 ms on idle processors ([entry 162](measurements/162-scale-rows.md)).
+- Nine runs of 500 logs on one disk stalled after about 9 GB, also with the former write-ahead log. One eviction delayed an append by 1.4 s, and one `stall` run had a p99 of 1.3 s.
+- Creating 4,096 partitions timed out once on a saturated disk; compare it on a quiet machine.
+- One of 15 stalls on an existing cluster counted no blocked flush. One campaign failed `IntactDiskIsNotRolledBack` near `39924365`, but a clean build passes it.
 
 ## Next: the main job
 
-Replication meets its target on limited links, and holds 150,000/s on separate machines at a p99 of 62 to 98 ms. **The full job does not hold:** it verified in one
-of three runs on limited links, and in none on separate machines ([entry 158](measurements/158-full-job.md)).
+The full job verified on separate machines for 45 s, and **failed both runs of ten minutes** ([entry 160](measurements/160-full-job-on-machines.md)). In this order:
 
-**Read tier**
+1. **Stripes of consecutive offsets for cold reads.** Readers that miss their proxy's cache get 15 to 35 MB/s and never return, so the log fills. Hash `offset >>> blockBits`
+   instead of the offset, pass `blockBits` in `AssignSlots`, and let `StripeCursor` skip blocks. It should also help the row `catch-up`. Check it against `BackgroundReadLimiter`.
+2. **A leader that cannot carry the load must hand over,** or send one copy instead of 1.7. With a healthy leader, replication matches the probe.
+3. After a proxy is killed, its readers' delivery grew to 8 s at 80,000/s. Proxies take 0.6 cores at a tenth of the rate; fewer messages are the next step.
+4. Measure `faults at peak` and TLS at the full rate, and whether a returning rack catches up since its minimum rate was raised.
 
-1. Proxies do not recover from a lag of seconds. [Entry 155](decisions/155-proxy-recovery.md) has four causes and a reverted partial fix.
-   Apply `6d967e5d` again, which verified three of three. Then keep `limit-readers` from starving proxies, and find what holds them at 133 MB/s.
-2. A proxy's cache holds 0.65 s at 150 MB/s, and its misses are not shared between proxies. A striped cold read makes each source read the whole range.
-3. Without its proxy, a host with eight readers needs eight copies of the stream, which its link cannot carry. Clients in one process could share a subscription.
-4. Not built: Kafka readers through a proxy; subscribing again when the log advances without a delivery; cheaper delivered bytes (start with the copy in
-   `UpstreamStream.onRecords`); charging a cached chunk once, so that paused readers delay no others.
-5. Not measured: any fault with proxies on limited links, 120 readers without proxies, `fan-out` and TLS.
+| Area | Missed | Next |
+| --- | --- | --- |
+| Overload | Throughput falls by more than 10%, since refused producers stop | |
+| Append path | `stall`, `peak`, `light`, `cost`, `ceiling`; the defaults are no faster than release 0.2.0 | Entries 175 to 179: pacing at a fifth of the round trip, staggered maintenance. Cumulative acknowledgements are not built |
+| Failover | Transfer 31 to 69 ms, pause 430, a returning rack 41; `catch-up` | Entries 170 to 172 |
+| `fan-out` | Append p99 of 28 and 134 ms | Start no stripes while processors are the limit |
+| Many logs | p99 of about 60 ms; a rack's loss takes 13 s | Not built: one producer request per node, a partial catalog per node, an incremental division of space |
+| Archive | 335 MiB of memory; a cold reader gets 1 GB/s | Pooled direct buffers (entry 197) |
 
-**Replication**
-
-1. On separate machines the rate holds, at six to ten times the probe's p99 ([entry 150](measurements/150-relays-on-separate-machines.md)). Compare
-   `rack-relay=rotate`, smaller runs and a larger session window first. Release 0.2.0 and Kafka have not run beside it.
-2. A catch-up at the full rate delays appends by up to 1 s in the simulator, and does not yield the disk. Very slow saturated links still cause elections.
-3. Not compared: a second copy, split entries, socket buffers. A read replica has one source.
-4. The Java client reports `OVERLOADED` only after 27 s by default ([entry 152](decisions/152-fair-overload.md)).
-
-**Append path and failover**
-
-- No target of `stall`, `peak`, `light` or `cost` is met; `ceiling` and BookKeeper were not measured. Next, stagger segment maintenance and deletion across replicas.
-- Asynchronous writes were probed, for a gain of 0.07 to 0.15 ms, but not built. Neither were cumulative acknowledgements.
-- A killed leader costs 85 to 90 ms, a paused one 420 to 545, and a transfer 57 to 74, which may be a regression; compare `shared-flush=off`.
-- Huge pages raise an idle node's memory from about 215 to 290 MiB.
-
-**Many logs**
-
-- Not started: shared segments for quiet logs, one message per node pair, one request per node from a producer, batched votes, and an incremental controller on its
-  own event loop. The `many-logs` workload has not run since the election timeout stopped doubling.
-- Creating 4,096 partitions takes 29 s on a loaded machine. Idle cost and client memory per partition are unmeasured.
-
-**Archive:** a session's last archived number, archived tokens, expiry of a restore's source objects, and the append p99, memory and cold-read figures.
-
-**Conditions and shards:** the PostgreSQL example, the workload fields, all measurements, joining over HTTP, and one subscription for all shards of a projection.
-
-**Not started:** the console's charts, quotas per user, the manual and the soak.
+**Not started:** the console's charts, quotas per user, the manual and the soak. `docs/performance.md` lacks entries 162 and 205.
 
 ## Structure
 
 - A new wire tag needs a line in `wire-tags.txt`, and a new package a position in `PackageDependencyTest`.
-- `client` and `client.internal` still form a cycle. `pom.xml` still has version 0.1.0-SNAPSHOT, and `conf/cli.classlist` is outdated.
-- `mvn verify` has not been timed on two cores with the new tests. `.ci/run` takes over 30 of its 35 minutes; run `fault-tests` in parallel before adding to it.
+- `client` and `client.internal` still form a cycle, and `pom.xml` still has version 0.1.0-SNAPSHOT.
+- `mvn verify` has not been timed on two cores.
 
 ## Reproduction scripts that need a change
 
@@ -113,6 +91,5 @@ These use an interface that a fix has changed. Each passes with this change, and
 
 ## Working in parallel
 
-Nine checkouts take the load above 100 on 32 cores, which makes local runs of the full job useless; give that job the quiet machine first. Static checks before a
-merge missed several test failures, so run the simulation module's tests too. The Maven suites finish in about ten minutes when `fault-tests` runs in five groups.
-`simulation/run-campaign` lets each JVM take half of the memory, so pass `-Xmx4g` in `TIDEMARK_JAVA_OPTIONS` when several run.
+Nine checkouts take the load to 300 on 32 cores. Run the simulation module with `-Plong` before a merge: two of its scenarios broke unnoticed. Pass `-Xmx4g` in
+`TIDEMARK_JAVA_OPTIONS` when several campaigns run.

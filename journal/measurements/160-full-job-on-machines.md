@@ -32,4 +32,11 @@ The servers together sent 5.2 copies of the stream, replication included. The la
 The long run shows the two remaining causes. A leader that cannot carry the load keeps leading. And readers that miss their proxy's cache, here probably while that leader's
 backlog drained, are fetched from the replicas' disks at 15 to 35 MB/s per host, so they never return ([entry 161](../decisions/161-slow-hosts.md#what-remains)).
 
-These runs took about 125 core-hours.
+Two more runs used `355f25ac`, without a trace, on a seventh cluster:
+
+| Run | Result |
+| --- | --- |
+| Ten minutes at 150,000/s | **Failed.** The leader waited 2.3 cores, and was behind from the step on. All proxies were current after a minute, but the log was full at second 75; one host received a third more than the others, so its readers had probably missed the cache |
+| TLS at 80,000/s for 70 s; one proxy paused for 3 s, and later another killed | Verified, without an election. Append p50 26 ms, p99 98, slowest 275. The slowest delivery of a second took 0.1 to 0.3 s before the faults, up to 1.3 s after the pause, and grew to 8 s after the kill |
+
+All runs together took about 120 core-hours.

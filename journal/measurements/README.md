@@ -26,5 +26,6 @@
 | [158 Full job](158-full-job.md) | 120 readers behind proxies |
 | [183 Many logs again](183-many-logs-again.md) | Shared segments, batches and rounds; an idle log of 4,096 partitions |
 | [179 Append path in turn](179-append-path-in-turn.md) | Against release 0.2.0 and BookKeeper; TLS and the Kafka listener |
-| [160 Full job on machines](160-full-job-on-machines.md) | Ten runs with 120 readers, from a collapse to one verified run |
+| [160 Full job on machines](160-full-job-on-machines.md) | Twelve runs with 120 readers, from a collapse to one verified run |
 | [165 Append latency between machines](165-append-latency-between-machines.md) | The milliseconds of each stage, and each candidate by itself |
+| [162 A hundred machines](162-scale-rows.md) | 500 partitions at up to 1,000,000/s; a rack of 1,000 nodes is paused |
