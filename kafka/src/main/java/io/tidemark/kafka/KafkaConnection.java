@@ -1,6 +1,7 @@
 package io.tidemark.kafka;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.ConnectionExecutor;
 import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.wire.ApiKey;
@@ -43,14 +44,14 @@ final class KafkaConnection implements RawFrameListener {
   private record OpenRequest(Request request, CompletableFuture<Reply> reply, boolean isExclusive,
       boolean hasAcksZero) {}
 
-  private final ListenerContext context;
+  private final KafkaListener listener;
   private final Connection socket;
   private final Executor loop;
   private final Authenticator authenticator;
   private final Deque<ByteBuf> waitingFrames = new ArrayDeque<>();
   private final Deque<OpenRequest> openRequests = new ArrayDeque<>();
   /** Created for the first request that needs an identity. */
-  private @Nullable Dispatcher dispatcher;
+  private @Nullable RequestDispatcher dispatcher;
   private ClientSoftware software = ClientSoftware.UNNAMED;
   private boolean advancing;
   private boolean reading = true;
@@ -58,11 +59,11 @@ final class KafkaConnection implements RawFrameListener {
   /** Set from the closing of the socket until the last request with acks=0 has completed. */
   private @Nullable String closeReason;
 
-  KafkaConnection(ListenerContext context, Connection socket) {
-    this.context = context;
+  KafkaConnection(KafkaListener listener, Connection socket) {
+    this.listener = listener;
     this.socket = socket;
     loop = new ConnectionExecutor(socket);
-    authenticator = new Authenticator(context.security(), socket);
+    authenticator = new Authenticator(listener.cluster().getSecurity(), socket);
   }
 
   @Override
@@ -72,12 +73,12 @@ final class KafkaConnection implements RawFrameListener {
 
   @Override
   public MemoryQuota getFrameQuota() {
-    return context.resources().getRequestQuota();
+    return listener.cluster().getResources().getRequestQuota();
   }
 
   @Override
   public ResponseBudget getResponseBudget() {
-    return context.resources().getResponseBudget();
+    return listener.cluster().getResources().getResponseBudget();
   }
 
   @Override
@@ -129,7 +130,7 @@ final class KafkaConnection implements RawFrameListener {
         sendResponses();
       }
     } catch (MalformedDataException e) {
-      context.security().recordRefusal("Kafka " + socket,
+      listener.cluster().getSecurity().recordRefusal("Kafka " + socket,
           Failure.of(ErrorCode.MALFORMED_REQUEST, String.valueOf(e.getMessage())));
       closeSocket();
     } catch (RuntimeException e) {
@@ -199,7 +200,7 @@ final class KafkaConnection implements RawFrameListener {
         return CompletableFuture.completedFuture(_ -> {});
       }
       dispatcher =
-          context.dispatcherFactory().createDispatcher(socket, identity, software);
+          new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity, software), software);
     }
     return dispatcher.dispatchRequest(request);
   }
@@ -209,7 +210,7 @@ final class KafkaConnection implements RawFrameListener {
       OpenRequest open = openRequests.removeFirst();
       Reply reply = open.reply().join();
       if (!reply.equals(Reply.NONE)) {
-        socket.sendBytes(ResponseWriter.encodeResponse(open.request(), reply, context.allocator()));
+        socket.sendBytes(ResponseWriter.encodeResponse(open.request(), reply, listener.cluster().getAllocator()));
       }
     }
   }

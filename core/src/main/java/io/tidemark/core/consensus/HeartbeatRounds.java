@@ -31,10 +31,6 @@ final class HeartbeatRounds {
     return round;
   }
 
-  long getConfirmedRound() {
-    return confirmedRound;
-  }
-
   long getNextRoundNanos() {
     return nextRoundNanos;
   }

@@ -234,7 +234,6 @@ public final class Leader {
       rounds.requestRound();
       replicators.put(senderId, replicator);
     }
-    boolean wasActive = replicator.isActive();
     activationEntries.appendTrustDecision(envelope);
     replicator.onReply(envelope);
     switch (message) {
@@ -251,25 +250,7 @@ public final class Leader {
         && (!replicator.isActive() || !context.activations().isRecorded(senderId, envelope))) {
       replicator.setRejoinIndex(activationEntries.appendRejoin(senderId, envelope));
     }
-    if (!context.host().isCoalescing() || !wasActive || !(message instanceof ConsensusMessage.Progress)
-        || hasWorkAfterReport(replicator)) {
-      context.host().requestDrain();
-    }
-  }
-
-  /** Of the reports of one entry, usually only the one that completes the majority leaves anything to do. */
-  private boolean hasWorkAfterReport(Replicator replicator) {
-    return !replicator.hasSentEverything() || planner.isRelaying() || transfer.isInProgress()
-        || membershipChange.isInProgress() || findQuorumDurableIndex() > log.getCommittedPrefix().index()
-        || (!rounds.isSettled() && findQuorumRound() > rounds.getConfirmedRound());
-  }
-
-  private long findQuorumDurableIndex() {
-    return Quorums.findReachedValue(log.getMembership(), voter -> getCountedDurable(voter).index());
-  }
-
-  private long findQuorumRound() {
-    return Quorums.findReachedValue(log.getMembership(), this::getCountedRound);
+    context.host().requestDrain();
   }
 
   void onFrameProgress(int nodeId, long frameAgeNanos) {
@@ -282,7 +263,7 @@ public final class Leader {
 
   /** Commits what a quorum of active voters has flushed. The leader's own disk can be among them, but need not. */
   void advanceCommit() {
-    long index = findQuorumDurableIndex();
+    long index = Quorums.findReachedValue(log.getMembership(), voter -> getCountedDurable(voter).index());
     if (index <= log.getCommittedPrefix().index()) {
       return;
     }
@@ -308,9 +289,7 @@ public final class Leader {
     }
     planner.finishTurn();
     sendAnnouncements();
-    if (!rounds.isSettled()) {
-      rounds.confirmRound(findQuorumRound());
-    }
+    rounds.confirmRound(Quorums.findReachedValue(log.getMembership(), this::getCountedRound));
     rounds.answerReadRequests(termStartIndex);
     transfer.continueTransfer();
   }

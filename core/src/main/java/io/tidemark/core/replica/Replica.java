@@ -123,10 +123,7 @@ public final class Replica {
       Sequencer.refuse(proposal, createNotLeaderFailure());
     } else {
       current.addProposal(proposal);
-      // While a round is uncommitted, its commit causes the turn.
-      if (!host.isCoalescing() || current.isRoundDue(true)) {
-        host.requestDrain();
-      }
+      host.requestDrain();
     }
   }
 

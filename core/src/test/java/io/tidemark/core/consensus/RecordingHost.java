@@ -39,8 +39,6 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
   private final FakeFailureDetector failureDetector = new FakeFailureDetector();
   private boolean permitsCampaign = true;
   private long nanoTime;
-  boolean coalescing;
-
   private boolean isDrainRequested;
   private RelayMode relayMode = RelayMode.AUTO;
   private boolean holdsSnapshots = true;
@@ -166,7 +164,7 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
 
   @Override
   public boolean isCoalescing() {
-    return coalescing;
+    return false;
   }
 
   @Override
@@ -175,7 +173,7 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
   }
 
   @Override
-  public void paceCatchUp(long readBytes, long readNanos, Runnable onResume) {
+  public void paceCatchUp(long readBytes, Runnable onResume) {
     onResume.run();
   }
 

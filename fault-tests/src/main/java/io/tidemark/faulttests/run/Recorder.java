@@ -55,14 +55,14 @@ final class Recorder {
         workload.connectClient(ClientOptions.builder().requestTimeout(workload.finalTimeout()))) {
       nodeCount = client.getClusterAdmin().listNodes().nodes().size();
       long firstOffset = recreatesLog ? deletePredecessor(client) : 0;
-      replicas.initialize(workload.createLog(client.getAdmin()), nodeCount);
+      replicas.initialize(client.getAdmin().createLog(workload.logName(), workload.getLogSettings()), nodeCount);
       history.writeEvent(new Event.Begin(history.measureInstant(), Event.FORMAT_VERSION, history.getOriginEpochMicros(),
           workload.logName(), replicas.getNodeIds(), Workload.REQUIRED_KIND));
       if (recreatesLog) {
         history.writeEvent(new Event.Recreation(history.measureInstant(), firstOffset));
       }
       if (usesKeys) {
-        client.getAdmin().updateSettings(workload.getWholeLogName(), Map.of("key-conditions", "true"));
+        client.getAdmin().updateSettings(workload.logName(), Map.of("key-conditions", "true"));
         registerShards(client, firstOffset);
       }
       for (String name : CHECKPOINT_GAPS_MILLIS.keySet()) {
@@ -87,7 +87,6 @@ final class Recorder {
     }
     CHECKPOINT_GAPS_MILLIS.forEach((name, gapMillis) -> workers.put(name, new CheckpointingConsumer(name, gapMillis)));
     workers.put("offsets", Readers.createOffsetQuery());
-    workers.put("unpinned", Readers.createUnpinnedReader());
     workers.put("scanner", Readers.createScanner(replicas));
     workers.put("lagging", new LaggingConsumer());
     workers.put("rewound", new RewoundConsumer());
@@ -163,8 +162,7 @@ final class Recorder {
       new Producer("", 0).appendOnce(client);
     } catch (TidemarkException e) {
       if (e.getCode() == ErrorCode.DISK_FULL) {
-        client.admin.updateSettings(workload.getWholeLogName(),
-            Map.of("max-bytes", Long.toString(2 * workload.getBudgetBytes())));
+        client.admin.updateSettings(client.logName, Map.of("max-bytes", Long.toString(2 * workload.getBudgetBytes())));
       }
       throw e;
     }
@@ -226,12 +224,12 @@ final class Recorder {
 
   /** Creates and deletes a log of the workload's name, and returns its end offset. */
   private long deletePredecessor(TidemarkClient client) {
-    workload.createLog(client.getAdmin());
+    client.getAdmin().createLog(workload.logName(), workload.getLogSettings());
     long endOffset;
     try (AppendSession session = client.openSession(workload.logName())) {
       endOffset = session.append(null, new byte[0]).join() + 1;
     }
-    client.getAdmin().deleteLog(workload.getWholeLogName());
+    client.getAdmin().deleteLog(workload.logName());
     return endOffset;
   }
 }

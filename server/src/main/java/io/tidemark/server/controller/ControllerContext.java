@@ -16,6 +16,7 @@ import io.tidemark.server.cluster.ClusterClock;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -27,8 +28,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What the parts of one controller share. Everything but the constructor and {@link #isClosed} runs on the
- * controller's own event loop, so that its long tasks delay no replica and no heartbeat.
+ * What the parts of one controller share. Everything runs on the metadata log's event loop.
  *
  * <p>
  * The controller writes through a named session, and opening that session fences every earlier controller. Once its
@@ -47,7 +47,7 @@ final class ControllerContext {
   final ClusterClock clock;
   final AsyncClient client;
   final EventLoop eventLoop;
-  final CatalogMirror metadataLog;
+  final MetadataLog metadataLog;
   final Catalog catalog;
   final int ownFormatVersion;
   final EventLoopContext loop;
@@ -56,19 +56,19 @@ final class ControllerContext {
   final ClusterLayout layout = new ClusterLayout();
   final UnrecordedMoves unrecordedMoves = new UnrecordedMoves();
   private @Nullable AsyncSession session;
-  private volatile boolean closed;
+  private boolean closed;
 
-  ControllerContext(ReplicaManager replicas, CatalogMirror metadataLog, EventLoopContext loop, int ownFormatVersion) {
+  ControllerContext(ReplicaManager replicas, MetadataLog metadataLog, int ownFormatVersion) {
     this.ownFormatVersion = ownFormatVersion;
     this.metadataLog = metadataLog;
     config = replicas.getConfig();
     nodeDirectory = replicas.getNodeDirectory();
     clock = replicas.getClock();
-    this.loop = loop;
+    loop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID);
     client = loop.client();
     eventLoop = client.getEventLoop();
     catalog = metadataLog.getCatalog();
-    logIdBase = LogDescriptor.drawIdBase(replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).random());
+    logIdBase = LogDescriptor.drawIdBase(loop.random());
   }
 
   /** Fences the earlier controllers, and returns this one's epoch. */

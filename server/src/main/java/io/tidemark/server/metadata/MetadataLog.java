@@ -51,7 +51,6 @@ public final class MetadataLog implements SubscriptionListener {
   private final Consumer<Catalog.Changes> onChanged;
   private final Catalog catalog = new Catalog();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
-  private Consumer<Consumer<Catalog>> updateListener = _ -> {};
   private @Nullable AsyncSubscription subscription;
   private long leaderEpochId;
   private long openingEndOffset = Long.MAX_VALUE;
@@ -73,11 +72,6 @@ public final class MetadataLog implements SubscriptionListener {
     return catalog;
   }
 
-  /** Passes each later update of the catalog to {@code listener}, which can apply it to a copy on any thread. */
-  public void setUpdateListener(Consumer<Consumer<Catalog>> listener) {
-    updateListener = listener;
-  }
-
   public Response.LogLocation getLocation() {
     return locator.getDialedLocation();
   }
@@ -95,7 +89,7 @@ public final class MetadataLog implements SubscriptionListener {
   }
 
   void restoreSnapshot(MetadataSnapshot snapshot) {
-    updateCatalog(target -> target.restoreImage(snapshot.catalog()));
+    catalog.restoreImage(snapshot.catalog());
     accessStore.restorePolicy(snapshot.access());
     leaderEpochId = snapshot.leaderEpochId();
   }
@@ -188,7 +182,7 @@ public final class MetadataLog implements SubscriptionListener {
         if (record instanceof CatalogRecord.AccessChanged change) {
           accessStore.applyRecord(cursor.getOffset(), change.record());
         }
-        updateCatalog(target -> target.applyRecord(record));
+        catalog.applyRecord(record);
       }
     }
     Objects.requireNonNull(subscription).returnCredit(batches.readableBytes());
@@ -216,7 +210,7 @@ public final class MetadataLog implements SubscriptionListener {
   /** Only a restore, or trusting disks that had lost records, takes committed records from the log. */
   private void discardHistory() {
     LOGGER.warn("the metadata log has lost records that this node had read, so the node reads it again");
-    updateCatalog(target -> target.restoreImage(new Catalog().createImage()));
+    catalog.restoreImage(new Catalog().createImage());
     accessStore.discardHistory();
     leaderEpochId = 0;
     current = false;
@@ -239,11 +233,6 @@ public final class MetadataLog implements SubscriptionListener {
             subscribe();
           }
         }, client.getEventLoop());
-  }
-
-  private void updateCatalog(Consumer<Catalog> update) {
-    update.accept(catalog);
-    updateListener.accept(update);
   }
 
   private void publishChanges() {

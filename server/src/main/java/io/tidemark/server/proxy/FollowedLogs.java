@@ -2,7 +2,6 @@ package io.tidemark.server.proxy;
 
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.Failures;
-import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.NodeRequest;
@@ -31,10 +30,6 @@ final class FollowedLogs {
 
   /** Returns the log, after looking it up in the catalog if it is not followed yet. */
   CompletableFuture<FollowedLog> openLog(long logId) {
-    if (logId == LogDescriptor.METADATA_LOG_ID) {
-      return CompletableFuture.failedFuture(TidemarkException.of(ErrorCode.INVALID_ARGUMENT,
-          "a read proxy does not serve the metadata log; read it from a node"));
-    }
     FollowedLog log = logs.get(logId);
     if (log != null) {
       return CompletableFuture.completedFuture(log);
@@ -64,7 +59,7 @@ final class FollowedLogs {
             .toMillis(all.stream().mapToLong(log -> log.measureStalenessNanos(nowNanos)).max().orElse(0)),
         all.stream().sorted(Comparator.comparingInt(FollowedLog::getReaderCount).reversed())
             .limit(Limits.MAX_ANNOUNCED_LOG_COUNT).map(log -> log.getLocation().logId()).toList(),
-        context.config().httpAddress(), context.config().kafkaAddress());
+        context.config().httpAddress());
   }
 
   void onTick(long nowNanos) {

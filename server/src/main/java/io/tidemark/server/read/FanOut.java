@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -30,8 +31,6 @@ public final class FanOut {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_UNPUBLISHED_BYTES = 512 << 10;
-  /** From this many readers on, one copy of small chunks costs less than a view of each for each reader. */
-  private static final int MIN_JOINING_READER_COUNT = 4;
   private static final int READER_LINGER_CHECK_COUNT = 50;
 
   private final RecordSource source;
@@ -40,7 +39,7 @@ public final class FanOut {
   private final BacklogReader backlog;
   private final DecompressedBatches decompressedBatches = new DecompressedBatches();
   private final ForwardedStripes forwardedStripes = new ForwardedStripes();
-  private final ReaderPositions readerPositions = new ReaderPositions();
+  private final AtomicLong maxReaderOffset = new AtomicLong();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
@@ -85,8 +84,9 @@ public final class FanOut {
     return subscriptionCount;
   }
 
-  public ReaderPositions getReaderPositions() {
-    return readerPositions;
+  /** Returns the highest offset at which a reader has started, or up to which one has been sent records. */
+  public long getMaxReaderOffset() {
+    return maxReaderOffset.get();
   }
 
   /** Returns whether any subscription is open; otherwise {@link #addRecords} can be skipped. */
@@ -149,8 +149,7 @@ public final class FanOut {
         : now + Math.clamp(subscriptionCount * INTERVAL_NANOS_PER_READER, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     unpublishedBytes = 0;
     publishedOffset = visibleOffset;
-    List<RecordChunk> chunks =
-        subscriptionCount < MIN_JOINING_READER_COUNT ? unpublished : ChunkJoiner.joinChunks(unpublished);
+    List<RecordChunk> chunks = unpublished;
     unpublished = new ArrayList<>();
     long retainedStripeOffset = Math.min(visibleOffset, stripeExpiryOffset);
     for (SubscriberGroup group : groups.values()) {
@@ -193,6 +192,13 @@ public final class FanOut {
     backlog.close();
   }
 
+  /** May be called from any thread. */
+  void recordReaderOffset(long offset) {
+    if (offset > maxReaderOffset.get()) {
+      maxReaderOffset.accumulateAndGet(offset, Math::max);
+    }
+  }
+
   /** Reads for a subscriber that is behind. May be called from any thread. */
   void submitRead(Subscription subscription, long fromOffset, long creditBytes) {
     context.guardedExecutor().execute(() -> backlog.readRecords(subscription, fromOffset, creditBytes));
@@ -203,7 +209,6 @@ public final class FanOut {
     context.guardedExecutor().execute(() -> {
       backlog.cancelRead(subscription);
       subscriptionCount--;
-      readerPositions.removePosition(subscription.getPosition());
       remainingLingerCheckCount = READER_LINGER_CHECK_COUNT;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
@@ -259,10 +264,6 @@ public final class FanOut {
           + " Discard what was built from them, and read it again"));
     } else if (backlog.checkOffset(subscription, startOffset)) {
       subscriptionCount++;
-      if (!subscription.isOpenedByPeer()) {
-        subscription.getPosition().update(startOffset, context.eventLoop().getNanoTime());
-        readerPositions.addPosition(subscription.getPosition());
-      }
       groups.computeIfAbsent(subscription.getEventLoop(), this::createGroup)
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),

@@ -45,9 +45,7 @@ final class StatusService implements ReplicaService {
     }
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(describe.maxWaitMillis(), MAX_WAIT_MILLIS));
     Waiter waiter = new Waiter(describe.knownTerm(), eventLoop.getNanoTime() + waitNanos, responder);
-    if (isDue(waiter)) {
-      responder.respond(createReport());
-    } else {
+    if (!answerIfDue(waiter)) {
       waiters.add(waiter);
     }
     return true;
@@ -55,16 +53,7 @@ final class StatusService implements ReplicaService {
 
   @Override
   public void onDrained() {
-    if (waiters.isEmpty()) {
-      return;
-    }
-    // After an election every client is due, and one report serves them all.
-    List<Waiter> dueWaiters = new ArrayList<>();
-    waiters.removeIf(waiter -> isDue(waiter) && dueWaiters.add(waiter));
-    if (!dueWaiters.isEmpty()) {
-      StatusResponse.ReplicaReport report = createReport();
-      dueWaiters.forEach(waiter -> waiter.responder().respond(report));
-    }
+    waiters.removeIf(this::answerIfDue);
   }
 
   @Override
@@ -80,15 +69,15 @@ final class StatusService implements ReplicaService {
     waiters.clear();
   }
 
-  private boolean isDue(Waiter waiter) {
+  private boolean answerIfDue(Waiter waiter) {
     RaftReplica raft = replica.getRaft();
-    return eventLoop.getNanoTime() - waiter.deadlineNanos() >= 0 || raft.getLeader() != null
+    boolean isDue = eventLoop.getNanoTime() - waiter.deadlineNanos() >= 0 || raft.getLeader() != null
         || raft.getLeaderId() != 0 && raft.getTerm() > waiter.knownTerm();
-  }
-
-  private StatusResponse.ReplicaReport createReport() {
-    return new StatusResponse.ReplicaReport(replica.getStatus(),
-        replica.getRaft().getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes(),
-        eventLoop.getNanoTime(), nodeDirectory.getClusterFormat() >= FormatVersion.V3);
+    if (isDue) {
+      waiter.responder().respond(new StatusResponse.ReplicaReport(replica.getStatus(),
+          raft.getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes(),
+          eventLoop.getNanoTime(), nodeDirectory.getClusterFormat() >= FormatVersion.V3));
+    }
+    return isDue;
   }
 }

@@ -10,7 +10,6 @@ import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +22,7 @@ public final class ProcessNetwork implements Network {
   private final SimulatedNetwork network;
   private final int hostId;
   private final SimulatedProcess process;
-  private final List<SimulatedEventLoop> eventLoops;
+  private final List<EventLoop> eventLoops;
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private @Nullable Function<Connection, ConnectionListener> acceptor;
 
@@ -36,12 +35,7 @@ public final class ProcessNetwork implements Network {
 
   @Override
   public List<EventLoop> getEventLoops() {
-    return Collections.unmodifiableList(eventLoops);
-  }
-
-  @Override
-  public EventLoop addPrivateEventLoop() {
-    return eventLoops.getFirst().createSibling();
+    return eventLoops;
   }
 
   @Override

@@ -43,11 +43,6 @@ public final class SimulatedEventLoop implements EventLoop {
     scheduler = process.getScheduler();
   }
 
-  /** Returns another event loop of the same process. */
-  public SimulatedEventLoop createSibling() {
-    return new SimulatedEventLoop(process, maxTaskDelayNanos);
-  }
-
   @Override
   public void execute(Runnable task) {
     scheduler.submit(() -> enqueueTask(task));

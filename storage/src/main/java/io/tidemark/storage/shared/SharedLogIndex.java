@@ -168,9 +168,8 @@ public final class SharedLogIndex {
     long count = 0;
     for (int runNumber = runs.size() - 1; runNumber >= 0
         && runs.get(runNumber).getEndPosition() > unsealedPosition; runNumber--) {
-      Run run = runs.get(runNumber);
-      count += run.getLiveCount()
-          - (run.firstPosition >= unsealedPosition ? 0 : run.getLiveExtents().countEntriesBefore(unsealedPosition));
+      Extents extents = runs.get(runNumber).getLiveExtents();
+      count += extents.count() - extents.countEntriesBefore(unsealedPosition);
     }
     return count;
   }

@@ -4,6 +4,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.io.StorageContext;
+import io.tidemark.storage.io.TaskScope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -95,9 +96,14 @@ public final class SharedSegments implements Closeable {
     return totalBytes;
   }
 
-  /** Counts the start of a replica's own write and flush with 1, and its end with -1. */
-  public void addPrivateFlushes(int count) {
-    privateFlushCount.addAndGet(count);
+  /** Counts a replica's own write and flush while {@code task} runs. */
+  public void runPrivateFlush(TaskScope.IoTask task) throws IOException {
+    privateFlushCount.incrementAndGet();
+    try {
+      task.run();
+    } finally {
+      privateFlushCount.decrementAndGet();
+    }
   }
 
   /** Returns whether a further flush would compete with others. */

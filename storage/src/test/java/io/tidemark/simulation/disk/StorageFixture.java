@@ -46,8 +46,6 @@ final class StorageFixture implements StorageListener {
   final List<Long> damagedCheckpoints = new ArrayList<>();
   ReplicaStore store;
   boolean maintenancePaused;
-  /** Applies from the next opening of the replica. */
-  boolean writesAsynchronously;
 
   private final SharedFlushOptions sharedFlushOptions;
   private final RandomGenerator random;
@@ -133,22 +131,15 @@ final class StorageFixture implements StorageListener {
   }
 
   RecoveredLog openReplica() throws IOException {
-    openDirectory();
-    return openStore();
+    store = openDirectory().openReplica(DESCRIPTOR, loopTasks::add, this);
+    return store.getRecoveredLog();
   }
 
   /** Closes and opens the replica within one process, as a node does after a full disk. */
   RecoveredLog reopenReplica() throws IOException {
     failures.clear();
     awaitCompletion(store::close);
-    return openStore();
-  }
-
-  private RecoveredLog openStore() throws IOException {
     store = directory.openReplica(DESCRIPTOR, loopTasks::add, this);
-    if (writesAsynchronously) {
-      store.setAsyncWriter(new SimulatedAsyncWriter(poolTasks::add, loopTasks::add));
-    }
     return store.getRecoveredLog();
   }
 

@@ -33,11 +33,6 @@ final class AuthenticatingNetwork implements Network {
   }
 
   @Override
-  public EventLoop addPrivateEventLoop() {
-    return network.addPrivateEventLoop();
-  }
-
-  @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
   }
@@ -52,13 +47,7 @@ final class AuthenticatingNetwork implements Network {
 
   @Override
   public void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException {
-    listen(address, getEventLoops(), acceptor);
-  }
-
-  @Override
-  public void listen(Address address, List<EventLoop> eventLoops, Function<Connection, ConnectionListener> acceptor)
-      throws IOException {
-    network.listen(address, eventLoops, acceptor, credentials.tls());
+    network.listen(address, acceptor, credentials.tls());
   }
 
   @Override
