@@ -2,12 +2,34 @@
 
 What is unfinished, unexplained or next, as of `355f25ac`. Disk format 3 is the only new version of release 0.3.0, and is not released yet.
 
-## Correctness, first
+## First: the tree is behind this journal
+
+**Outside `journal/`, the tree is that of `1d9a658f`,** the last commit that passed `.ci/run`. `a06befec` withdrew the 76 later commits up to `355f25ac`, and `git revert a06befec`
+restores them. Everything below, and entries 160 to 206, describe `355f25ac`; some of their links resolve only there. The changes to routing, sessions, catch-up, the controller,
+io_uring, Kafka through proxies, shared reads and the proxies' pacing are all among the withdrawn ones.
+
+So are these fixes, whose bugs the present tree has **without a row in the known issues:**
+
+- `archive retire` can remove the only manifest of later records.
+- One shard's or a filtered consumer's snapshot permits a cut, and `BELOW_FLOOR` can recommend it for the whole log.
+- A refused condition in a reused HTTP session gets 504 instead of 409.
+- Opening sessions among 20,000 others deposes every leader.
+
+The reason is `PartitionedClientsSuite`. It failed in both runs of `.ci/run` on the later code, and in one of six runs by itself. On `1d9a658f` it passed seven of seven.
+
+| Failure | What is known |
+| --- | --- |
+| **45 records that kafkajs had reported as stored were missing,** from four of ten partitions, after a node's restart | Later batches were accepted, so the client had probably skipped a broker. Suspect, by reading: `NodeDirectory.clusterFormat` starts at 1, so `Caller.hasSingleBroker` may be false just after a start. That code is also in `1d9a658f`. A loss on the server is not excluded |
+| kafkajs did not acknowledge all its records | Not examined |
+| A librdkafka consumer got no assignment within 60 s, while two runs shared the machine | Not examined. The detection of that client's version and the metadata for proxies are new |
+
+On `355f25ac`, `.ci/run` passed every step before that suite. The examples, the console, the installation check and the script suites did not run.
+
+## Correctness
 
 | Item | State |
 | --- | --- |
 | **Campaign seed 872 makes no progress** | One of 3,000 seeds; no row or test. A replica that started without its state wins a unanimous election with 27 entries, and never sends its followers those that they lack (they reject index 27 with hints 8 and 20). Probably it cannot read them back |
-| **`PartitionedClientsSuite` failed once** | A librdkafka consumer got no assignment within 60 s, while two CI runs shared the machine. The cause is unknown |
 | One fault run failed `DECISIONS_RECORDED` | Probably the recorder's omission of a registration with an unknown outcome, which is fixed. The history was not kept |
 | A Kafka reader with `assign` skips records after a restore | Given up, with an attempt and a [proof](bugs/kafka/kafka-topic-ids-miss-restore.md) |
 | A token misses a restore that looks like a power loss, after a wrong clock and 256 leaderships | Given up; recorded restores are fixed |
@@ -77,6 +99,8 @@ The full job verified on separate machines for 45 s, and **failed both runs of t
 
 ## Reproduction scripts that need a change
 
+On `94188473`, 152 of the 157 external scripts passed, six of them with the changes below. Four are known not to apply. `session-limits-harm-others` needs the withdrawn fix of the sessions.
+
 These use an interface that a fix has changed. Each passes with this change, and a second model checked that it is as strict.
 
 | Script | Change |
@@ -91,5 +115,5 @@ These use an interface that a fix has changed. Each passes with this change, and
 
 ## Working in parallel
 
-Nine checkouts take the load to 300 on 32 cores. Run the simulation module with `-Plong` before a merge: two of its scenarios broke unnoticed. Pass `-Xmx4g` in
+Nine checkouts take the load to 300 on 32 cores. Run the simulation module with `-Plong`, and the stock clients with `-Pkafka-clients`, before a merge: both broke unnoticed. Pass `-Xmx4g` in
 `TIDEMARK_JAVA_OPTIONS` when several campaigns run.
