@@ -20,7 +20,7 @@ The reason is `PartitionedClientsSuite`. It failed in both runs of `.ci/run` on 
 | Failure | What is known |
 | --- | --- |
 | **45 records that kafkajs had reported as stored were missing,** from four of ten partitions, after a node's restart | Later batches were accepted, so the client had probably skipped a broker. Suspect, by reading: `NodeDirectory.clusterFormat` starts at 1, so `Caller.hasSingleBroker` may be false just after a start. That code is also in `1d9a658f`. A loss on the server is not excluded |
-| kafkajs did not acknowledge all its records | Not examined |
+| kafkajs stopped acknowledging its records | Not examined |
 | A librdkafka consumer got no assignment within 60 s, while two runs shared the machine | Not examined. The detection of that client's version and the metadata for proxies are new |
 
 On `355f25ac`, `.ci/run` passed every step before that suite. The examples, the console, the installation check and the script suites did not run.
@@ -64,6 +64,8 @@ Smaller, and without a test:
 
 ## Unexplained
 
+- **120 readers on unlimited links without proxies had a delivery p99 of 15 s,** against 18 ms in release 0.2.0, in one run ([entry 205](measurements/205-rows-on-one-machine.md)).
+  The limit on readers and shared subscriptions are the suspects. One of three runs of `conditions` had a p99 of 436 ms.
 - **Replication on limited links had an append p99 of 17.5 ms instead of 5.9,** in one short run after the session window and the rule for pausing hosts. Bisect it.
 - With 500 partitions on 100 machines, the median append takes over 200 ms on idle processors ([entry 162](measurements/162-scale-rows.md)).
 - Nine runs of 500 logs on one disk stalled after about 9 GB, also with the former write-ahead log. One eviction delayed an append by 1.4 s, and one `stall` run had a p99 of 1.3 s.
@@ -82,6 +84,7 @@ The full job verified on separate machines for 45 s, and **failed both runs of t
 
 | Area | Missed | Next |
 | --- | --- | --- |
+| Full job on limited links | It verifies, also with every fault, but at an append p99 of 45 to 229 ms against 15 | Fewer messages between proxies |
 | Overload | Throughput falls by more than 10%, since refused producers stop | |
 | Append path | `stall`, `peak`, `light`, `cost`, `ceiling`; the defaults are no faster than release 0.2.0 | Entries 175 to 179: pacing at a fifth of the round trip, staggered maintenance. Cumulative acknowledgements are not built |
 | Failover | Transfer 31 to 69 ms, pause 430, a returning rack 41; `catch-up` | Entries 170 to 172 |
