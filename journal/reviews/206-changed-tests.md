@@ -51,3 +51,8 @@ Reviews [203](203-payment-features.md) and [204](204-shared-segments.md) judge t
 - **Shared reads.** Filtered, local and bounded subscriptions never join. A borrower leaves at a gap or at another leader epoch id.
 - **Retained stripes and backups.** They end with their `FollowedLog`, and the receiver verifies each message's history and merges only consecutive offsets.
   The scheduler's trials only choose sources; that class was not read in detail.
+
+## Addition
+
+Another model, which had not written them either, read two changes that the reviews did not name. `StorageFixture` is as strict: it has renamed options and three new accessors.
+All nine cases of `WriteAheadLogTest` remain by name in `SharedSegmentsTest` or `WalReplayTest`; their bodies were not compared again.
