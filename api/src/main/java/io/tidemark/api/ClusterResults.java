@@ -39,6 +39,7 @@ public final class ClusterResults {
     return new JsonObject().put("address", proxy.address().toString()).put("rack", proxy.rack())
         .put("reader_count", proxy.readerCount()).put("lag_records", proxy.lagRecords())
         .put("staleness_millis", proxy.stalenessMillis())
-        .put("http_address", proxy.httpAddress().map(Address::toString).orElse(null));
+        .put("http_address", proxy.httpAddress().map(Address::toString).orElse(null))
+        .put("kafka_address", proxy.kafkaAddress().map(Address::toString).orElse(null));
   }
 }

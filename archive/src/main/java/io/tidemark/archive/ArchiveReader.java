@@ -112,6 +112,11 @@ public final class ArchiveReader {
         : awaitResult(ArchiveException.recoverMissing(RestorePoint.readPoint(store, manifest.descriptor())));
   }
 
+  boolean isRestoredFromEnd(Manifest restored, Manifest source) {
+    return findRestorePoint(restored).filter(point -> point.source().equals(source.keys())
+        && point.checkpoint().tail().getEndOffset() == source.getRange().endOffset()).isPresent();
+  }
+
   /** Returns the checkpoint before the segment that holds {@code offset}, or else before the last segment. */
   RaftSnapshot readCheckpoint(Manifest manifest, long offset) {
     long lastIndex = manifest.getRange().lastIndex();
@@ -160,10 +165,6 @@ public final class ArchiveReader {
   }
 
   private boolean continuesFrom(Manifest restored, Manifest source) {
-    if (restored.keys().isLaterEpochOf(source.keys())) {
-      return true;
-    }
-    return findRestorePoint(restored).filter(point -> point.source().equals(source.keys())
-        && point.checkpoint().tail().getEndOffset() == source.getRange().endOffset()).isPresent();
+    return restored.keys().isLaterEpochOf(source.keys()) || isRestoredFromEnd(restored, source);
   }
 }

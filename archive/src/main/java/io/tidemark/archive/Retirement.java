@@ -22,6 +22,12 @@ public record Retirement(Optional<String> pointKey) {
         .anyMatch(point -> point.source().equals(source));
   }
 
+  /** Returns whether a log that is not deleted was restored from {@code source} with all of its records. Blocks. */
+  public static boolean hasCompleteSuccessor(ArchiveReader reader, Manifest source) {
+    return reader.listManifests(source.keys().logName()).stream()
+        .anyMatch(other -> !other.deleted() && reader.isRestoredFromEnd(other, source));
+  }
+
   /** Stores the statement and removes the manifests, so that nothing more is restored from the instance. Blocks. */
   public static void retireInstance(ArchiveReader reader, Manifest source) {
     ObjectStore store = reader.getStore();

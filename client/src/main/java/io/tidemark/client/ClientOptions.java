@@ -28,12 +28,14 @@ public final class ClientOptions {
   private final Duration requestTimeout;
   private final Duration appendTimeout;
   private final Duration overloadTimeout;
+  private final boolean failsOnSustainedOverload;
   private final int appendBufferBytes;
   private final int batchBytes;
   private final int batchesInFlight;
   private final Compression compression;
   private final int readWindowBytes;
   private final boolean usesProxies;
+  private final boolean sharesReads;
   private final @Nullable Network network;
   private final Credentials credentials;
 
@@ -46,12 +48,14 @@ public final class ClientOptions {
     // The last tenth is for the answers to the batches that the leader already has.
     overloadTimeout =
         Collections.min(List.of(builder.overloadTimeout, appendTimeout.minus(appendTimeout.dividedBy(10))));
+    failsOnSustainedOverload = builder.failsOnSustainedOverload;
     appendBufferBytes = builder.appendBufferBytes;
     batchBytes = builder.batchBytes;
     batchesInFlight = builder.batchesInFlight;
     compression = builder.compression;
     readWindowBytes = builder.readWindowBytes;
     usesProxies = builder.usesProxies;
+    sharesReads = builder.sharesReads;
     network = builder.network;
     credentials = new Credentials(Optional.ofNullable(builder.tls), builder.token, Optional.empty());
   }
@@ -91,6 +95,11 @@ public final class ClientOptions {
     return overloadTimeout;
   }
 
+  /** Returns whether neither {@link Builder#overloadTimeout} nor {@link Builder#appendTimeout} was set. */
+  public boolean failsOnSustainedOverload() {
+    return failsOnSustainedOverload;
+  }
+
   /** See {@link Builder#appendBufferBytes}. */
   public int getAppendBufferBytes() {
     return appendBufferBytes;
@@ -121,6 +130,11 @@ public final class ClientOptions {
     return usesProxies;
   }
 
+  /** See {@link Builder#shareReads}. */
+  public boolean sharesReads() {
+    return sharesReads;
+  }
+
   /** See {@link Builder#network}. */
   public Optional<Network> getNetwork() {
     return Optional.ofNullable(network);
@@ -139,12 +153,14 @@ public final class ClientOptions {
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration appendTimeout = Duration.ofSeconds(30);
     private Duration overloadTimeout = MAX_TIMEOUT;
+    private boolean failsOnSustainedOverload = true;
     private int appendBufferBytes = 32 << 20;
     private int batchBytes = 512 << 10;
     private int batchesInFlight = 1;
     private Compression compression = Compression.NONE;
     private int readWindowBytes = 8 << 20;
     private boolean usesProxies = true;
+    private boolean sharesReads = true;
     private @Nullable Network network;
     private @Nullable TlsContext tls;
     private String token = "";
@@ -169,6 +185,15 @@ public final class ClientOptions {
       return this;
     }
 
+    /**
+     * Sets whether readers that the network delays may share one copy of a log with other readers of this process.
+     * Default: true.
+     */
+    public Builder shareReads(boolean value) {
+      sharesReads = value;
+      return this;
+    }
+
     /** Sets who is named in the decision records of the commands, without TLS. Default: the user name. */
     public Builder actor(String value) {
       actor = Names.requireValidText("actor", value);
@@ -184,15 +209,18 @@ public final class ClientOptions {
     /** Sets how long a record may stay unacknowledged before its session fails. Default: 30 s. */
     public Builder appendTimeout(Duration value) {
       appendTimeout = checkTimeout("appendTimeout", value);
+      failsOnSustainedOverload = false;
       return this;
     }
 
     /**
      * Sets how long a record may wait for an overloaded log before its session fails with {@code OVERLOADED}. Default,
-     * and at most: nine tenths of {@link #appendTimeout}.
+     * and at most: nine tenths of {@link #appendTimeout}. If neither is set, a session whose backlog keeps growing
+     * fails after about 4 s.
      */
     public Builder overloadTimeout(Duration value) {
       overloadTimeout = checkTimeout("overloadTimeout", value);
+      failsOnSustainedOverload = false;
       return this;
     }
 

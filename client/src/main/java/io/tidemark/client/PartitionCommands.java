@@ -14,6 +14,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.RecordFilter;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 
 /**
  * The changes that apply to all partitions of a log. An unpartitioned log is its only partition. Partition 0 is changed
@@ -140,13 +142,20 @@ final class PartitionCommands {
     if (consumers.stream().allMatch(Optional::isPresent)) {
       return;
     }
+    int shardCount = registration.shardCount();
+    RecordFilter filter = shardCount == 0 ? registration.filter()
+        : registration.filter().withShards(IntStream.range(0, shardCount).boxed().toList(), shardCount);
+    // The summary of a sharded consumer has the kind without any suffix.
+    String kind =
+        shardCount == 0 ? filter.qualifySnapshotKind(registration.snapshotKind()) : registration.snapshotKind();
     for (int index = 0; index < partitions.size(); index++) {
       ConsumerInfo consumer = consumers.get(index).orElse(null);
       if (consumer != null && (consumer.evictable() != registration.evictable()
-          || !consumer.snapshotKind().equals(registration.snapshotKind()))) {
+          || !consumer.snapshotKind().equals(kind) || !consumer.filter().equals(filter))) {
         throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(consumer.name())
             + " is registered on partition " + Names.quote(partitions.get(index).name()) + " with evictable="
             + consumer.evictable() + " and snapshot kind " + Names.quote(consumer.snapshotKind())
+            + (consumer.filter().matchesAll() ? "" : " for [" + consumer.filter() + "]")
             + "; use those options, or unregister it first");
       }
     }

@@ -89,9 +89,9 @@ public final class ShardedProjectionRunner {
       return true;
     } catch (TidemarkException e) {
       closeReader();
-      // A failure of the subscription concerns the shard in whose name it reads.
-      if (shards.isEmpty() || shards.values().stream().anyMatch(ProjectionState::isApplying)
-          || !findLowestShard().recoverFrom(e)) {
+      // A deleted range is recoverable for the shard whose snapshot the failure names.
+      if (shards.values().stream().anyMatch(ProjectionState::isApplying)
+          || shards.values().stream().noneMatch(shard -> shard.recoverFrom(e))) {
         throw e;
       }
       return false;

@@ -20,6 +20,7 @@ import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.protocol.record.Compression;
 import java.io.DataInputStream;
@@ -142,6 +143,22 @@ class FiltersAndShardsTest {
     assertThat(processed).doesNotHaveDuplicates();
     admin.unregisterConsumer(name, "indexer");
     assertThat(admin.listConsumers(partitionNames.get(0))).isEmpty();
+  }
+
+  @Test
+  void completesARegistrationOnPartitionsOnlyWithTheSameFilter() {
+    String name = logName + "-partitioned";
+    admin.createPartitionedLog(name, 2, Map.of());
+    var registration = new ConsumerRegistration("exporter", 0, false, "refunds", "");
+    RecordFilter filter = RecordFilter.ALL.withKey(encode("key-7"));
+    admin.registerConsumer(Partitions.formatName(name, 0), registration.withFilter(filter));
+
+    assertThatThrownBy(() -> admin.registerConsumer(name, registration.withFilter(filter.withShard(0, 2))))
+        .hasMessageContaining("for [key 'key-7']");
+    admin.registerConsumer(name, registration.withFilter(filter));
+
+    assertThat(admin.listConsumers(Partitions.formatName(name, 1))).extracting(ConsumerInfo::filter)
+        .containsExactly(filter);
   }
 
   @Test

@@ -484,4 +484,12 @@ class RecordsTest {
 
     assertThat(readValues("")).containsExactly("a", "b");
   }
+
+  @Test
+  void reportsARefusalAsDefiniteInAPooledNamedSession() {
+    String numbered = records + "?session=s&if_end=0&first_number=";
+    api.send("POST", numbered + 0, "{'value':'a'}").assertSuccess();
+
+    api.send("POST", numbered + 1, "{'value':'b'}").assertFailure(409, "CONDITION_FAILED");
+  }
 }

@@ -10,8 +10,8 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.security.ConnectionGate;
 import io.tidemark.server.security.ConnectionLimiter;
-import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.transport.Connection;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -34,7 +34,7 @@ final class Authenticator {
     INITIAL, AWAITING_REQUEST_TOKEN, AWAITING_BARE_TOKEN, FINISHED
   }
 
-  private final NodeSecurity security;
+  private final ConnectionGate security;
   private final Connection socket;
   private final ConnectionLimiter.Slot slot;
   private Stage stage = Stage.INITIAL;
@@ -42,7 +42,7 @@ final class Authenticator {
   private Failure failure = Failure.of(ErrorCode.UNAUTHENTICATED, "the client has not completed SASL authentication");
   private boolean certificateChecked;
 
-  Authenticator(NodeSecurity security, Connection socket) {
+  Authenticator(ConnectionGate security, Connection socket) {
     this.security = security;
     this.socket = socket;
     slot = security.getConnectionLimiter().openSlot(socket.getEventLoop(), socket::close);

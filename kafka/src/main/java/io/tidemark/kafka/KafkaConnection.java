@@ -1,7 +1,6 @@
 package io.tidemark.kafka;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.ConnectionExecutor;
 import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.wire.ApiKey;
@@ -44,14 +43,14 @@ final class KafkaConnection implements RawFrameListener {
   private record OpenRequest(Request request, CompletableFuture<Reply> reply, boolean isExclusive,
       boolean hasAcksZero) {}
 
-  private final KafkaListener listener;
+  private final ListenerContext context;
   private final Connection socket;
   private final Executor loop;
   private final Authenticator authenticator;
   private final Deque<ByteBuf> waitingFrames = new ArrayDeque<>();
   private final Deque<OpenRequest> openRequests = new ArrayDeque<>();
   /** Created for the first request that needs an identity. */
-  private @Nullable RequestDispatcher dispatcher;
+  private @Nullable Dispatcher dispatcher;
   private ClientSoftware software = ClientSoftware.UNNAMED;
   private boolean advancing;
   private boolean reading = true;
@@ -59,11 +58,11 @@ final class KafkaConnection implements RawFrameListener {
   /** Set from the closing of the socket until the last request with acks=0 has completed. */
   private @Nullable String closeReason;
 
-  KafkaConnection(KafkaListener listener, Connection socket) {
-    this.listener = listener;
+  KafkaConnection(ListenerContext context, Connection socket) {
+    this.context = context;
     this.socket = socket;
     loop = new ConnectionExecutor(socket);
-    authenticator = new Authenticator(listener.cluster().getSecurity(), socket);
+    authenticator = new Authenticator(context.security(), socket);
   }
 
   @Override
@@ -73,12 +72,12 @@ final class KafkaConnection implements RawFrameListener {
 
   @Override
   public MemoryQuota getFrameQuota() {
-    return listener.cluster().getResources().getRequestQuota();
+    return context.resources().getRequestQuota();
   }
 
   @Override
   public ResponseBudget getResponseBudget() {
-    return listener.cluster().getResources().getResponseBudget();
+    return context.resources().getResponseBudget();
   }
 
   @Override
@@ -130,7 +129,7 @@ final class KafkaConnection implements RawFrameListener {
         sendResponses();
       }
     } catch (MalformedDataException e) {
-      listener.cluster().getSecurity().recordRefusal("Kafka " + socket,
+      context.security().recordRefusal("Kafka " + socket,
           Failure.of(ErrorCode.MALFORMED_REQUEST, String.valueOf(e.getMessage())));
       closeSocket();
     } catch (RuntimeException e) {
@@ -200,7 +199,7 @@ final class KafkaConnection implements RawFrameListener {
         return CompletableFuture.completedFuture(_ -> {});
       }
       dispatcher =
-          new RequestDispatcher(listener, new Caller(listener.cluster(), socket, identity, software), software);
+          context.dispatcherFactory().createDispatcher(socket, identity, software);
     }
     return dispatcher.dispatchRequest(request);
   }
@@ -210,7 +209,7 @@ final class KafkaConnection implements RawFrameListener {
       OpenRequest open = openRequests.removeFirst();
       Reply reply = open.reply().join();
       if (!reply.equals(Reply.NONE)) {
-        socket.sendBytes(ResponseWriter.encodeResponse(open.request(), reply, listener.cluster().getAllocator()));
+        socket.sendBytes(ResponseWriter.encodeResponse(open.request(), reply, context.allocator()));
       }
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Refusals;
 import io.tidemark.kafka.data.ProducerIds;
@@ -27,7 +28,10 @@ public record KafkaListener(Cluster cluster, Refusals refusals, ProducerIds prod
     Refusals refusals = new Refusals(node.getSampler());
     var listener = new KafkaListener(cluster, refusals, new ProducerIds(config.nodeId(), InstantSource.system()),
         new GroupCoordinator(cluster, refusals));
-    node.getNetwork().listen(address.get(), socket -> new KafkaConnection(listener, socket));
+    var context = new ListenerContext(cluster.getSecurity(), cluster.getResources(), cluster.getAllocator(),
+        (socket, identity, software) -> new RequestDispatcher(listener, new Caller(cluster, socket, identity, software),
+            software));
+    node.getNetwork().listen(address.get(), socket -> new KafkaConnection(context, socket));
     LOGGER.info("node {} serves the Kafka protocol on {}", config.nodeId(), address.get());
     return Optional.of(listener);
   }

@@ -1,6 +1,7 @@
 package io.tidemark.kafka;
 
 import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.ProxyBrokers;
 import io.tidemark.kafka.data.FetchHandler;
 import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.group.GroupListHandler;
@@ -17,15 +18,15 @@ import io.tidemark.kafka.wire.ApiKey;
 import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
-import io.tidemark.protocol.MalformedDataException;
 import java.util.concurrent.CompletableFuture;
 
-/** The handlers of one connection. Used on the connection's loop. */
-final class RequestDispatcher {
+/** The handlers of one connection to a node. Used on the connection's loop. */
+final class RequestDispatcher implements Dispatcher {
   private final KafkaListener listener;
   private final Caller caller;
   private final ProduceHandler produce;
   private final ListOffsetsHandler listOffsets;
+  private final MetadataHandler metadata;
   private final FetchHandler fetch;
   private final MembershipHandler membership;
   private final OffsetHandler offsets;
@@ -37,6 +38,7 @@ final class RequestDispatcher {
     produce = new ProduceHandler(caller, listener.refusals(), listener.producerIds(), software);
     listOffsets =
         new ListOffsetsHandler(caller, listener.refusals(), software == ClientSoftware.JAVA);
+    metadata = new MetadataHandler(listener.cluster(), caller, new ProxyBrokers(caller.getChannel(), software));
     fetch = new FetchHandler(listener.cluster(), caller, listener.refusals(), software);
     membership = new MembershipHandler(listener.cluster(), listener.coordinator(), caller);
     ObservedEpochs observedEpochs = new ObservedEpochs();
@@ -46,8 +48,8 @@ final class RequestDispatcher {
     groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller, observedEpochs);
   }
 
-  /** Reads the request's body, or throws {@link MalformedDataException}. The future may complete on any thread. */
-  CompletableFuture<Reply> dispatchRequest(Request request) {
+  @Override
+  public CompletableFuture<Reply> dispatchRequest(Request request) {
     if (request.getKey().predatesRecordBatches(request.getVersion())) {
       return CompletableFuture.completedFuture(MessageSetRequests.refuseRequest(request, listener.refusals()));
     }
@@ -56,7 +58,7 @@ final class RequestDispatcher {
       case FETCH -> fetch.handleFetch(request);
       case INIT_PRODUCER_ID -> listener.producerIds().handleInitProducerId(request);
       case LIST_OFFSETS -> listOffsets.handleListOffsets(request);
-      case METADATA -> new MetadataHandler(listener.cluster(), caller).handleMetadata(request);
+      case METADATA -> metadata.handleMetadata(request);
       case CREATE_TOPICS -> new CreateTopicsHandler(listener.cluster(), caller).handleCreateTopics(request);
       case CREATE_PARTITIONS -> CompletableFuture.completedFuture(CreateTopicsHandler.refuseCreatePartitions(request));
       case DESCRIBE_CONFIGS -> new DescribeConfigsHandler(caller).handleDescribeConfigs(request);
@@ -74,16 +76,18 @@ final class RequestDispatcher {
     };
   }
 
-  /** Returns whether the request that was just dispatched lets the next one start before it is answered. */
-  boolean allowsPipelining(Request request) {
+  @Override
+  public boolean allowsPipelining(Request request) {
     return request.getKey() == ApiKey.PRODUCE && produce.isSubmitted();
   }
 
-  boolean isClosed() {
+  @Override
+  public boolean isClosed() {
     return caller.getChannel().isClosed();
   }
 
-  void close(String reason) {
+  @Override
+  public void close(String reason) {
     fetch.close();
     caller.getChannel().onSocketClosed(reason);
   }

@@ -27,8 +27,12 @@ public final class Limits {
 
   /** A connection with this many bytes of responses that its client has not read is closed. */
   public static final int MAX_UNREAD_RESPONSE_BYTES = 256 << 20;
+
   /** The number of batches per session whose offsets a log remembers; a client has at most this many unanswered. */
-  public static final int SESSION_WINDOW_BATCHES = 8;
+  public static final int SESSION_WINDOW_BATCHES = 32;
+
+  /** The same for a session that was opened before the log had format 3. */
+  public static final int FORMAT_2_SESSION_WINDOW_BATCHES = 8;
 
   /** The window of a session in an overloaded log: one batch commits while the next waits for its turn. */
   public static final int MIN_SESSION_WINDOW_BATCHES = 2;

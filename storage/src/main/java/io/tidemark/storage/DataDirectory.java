@@ -239,12 +239,9 @@ public final class DataDirectory implements Closeable {
     RecoveredReplica recovered = walReplay.recoverReplica(replica, descriptor, sharedIndex);
     SharedEpochs epochs = removeEntriesAfterTail(recovered, sharedIndex);
     recovered = voteTable.recoverVote(logId, recovered);
-    // The context's random generator need not be thread-safe.
-    synchronized (this) {
-      var shared = new FlushRouter.SharedStorage(sharedSegments, voteTable, sharedIndex,
-          new EpochPlanner(sharedIndex, epochs, context.random().nextLong()));
-      return new ReplicaStore(replica, recovered, indexCache, reuseSegments, logId, shared, eventLoop, listener);
-    }
+    var shared = new FlushRouter.SharedStorage(sharedSegments, voteTable, sharedIndex,
+        new EpochPlanner(sharedIndex, epochs, context.drawSeed()));
+    return new ReplicaStore(replica, recovered, indexCache, reuseSegments, logId, shared, eventLoop, listener);
   }
 
   /**

@@ -6,6 +6,8 @@ import io.tidemark.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 
 /**
@@ -34,11 +36,29 @@ final class HostedLogIds {
     Stream<Range> streamSkipped() {
       return Stream.concat(skippedLogIds.stream().map(logId -> new Range(logId, logId)), skippedRanges.stream());
     }
+
+    boolean isNew(long logId) {
+      return logId > highestLogId
+          || streamSkipped().anyMatch(range -> range.firstLogId() <= logId && logId <= range.lastLogId());
+    }
+
+    Content withOpening(long logId) {
+      List<Range> ranges = Stream.concat(streamSkipped(), Stream.of(new Range(highestLogId + 1, logId)))
+          .flatMap(range -> Stream.of(new Range(range.firstLogId(), Math.min(range.lastLogId(), logId - 1)),
+              new Range(Math.max(range.firstLogId(), logId + 1), range.lastLogId())))
+          .filter(range -> range.firstLogId() <= range.lastLogId()).toList();
+      return new Content(Math.max(highestLogId, logId), List.of(),
+          ranges.subList(Math.max(0, ranges.size() - MAX_RANGE_COUNT), ranges.size()));
+    }
   }
 
   private final FileSystem fileSystem;
   private final Path file;
-  private Content content;
+  /** Held during a write of the file. It is taken before the lock of this object, which guards the fields below. */
+  private final Object writeLock = new Object();
+  /** The openings that wait for a write. They share one, since a partitioned log opens thousands of replicas. */
+  private final Set<Long> openingLogIds = new TreeSet<>();
+  private volatile Content content;
   /** The highest id that this process has opened, which {@code content} omits while it is {@code UNKNOWN}. */
   private long highestOpenedLogId;
 
@@ -49,30 +69,50 @@ final class HostedLogIds {
   }
 
   /** Returns whether no replica of the log has ever run on this directory. */
-  synchronized boolean isNew(long logId) {
-    return logId > content.highestLogId()
-        || content.streamSkipped().anyMatch(range -> range.firstLogId() <= logId && logId <= range.lastLogId());
+  boolean isNew(long logId) {
+    return content.isNew(logId);
   }
 
   /** Records that every log with a higher id is created after this process has started. */
-  synchronized void recordFounding(long logId) throws IOException {
-    if (content.highestLogId() == UNKNOWN) {
-      writeContent(new Content(Math.max(logId, highestOpenedLogId), List.of(), List.of()));
+  void recordFounding(long logId) throws IOException {
+    if (content.highestLogId() != UNKNOWN) {
+      return;
+    }
+    synchronized (writeLock) {
+      // An opening must either precede this write or see its result.
+      synchronized (this) {
+        if (content.highestLogId() == UNKNOWN) {
+          writeContent(new Content(Math.max(logId, highestOpenedLogId), List.of(), List.of()));
+        }
+      }
     }
   }
 
   /** Must precede the first run of the replica. */
-  synchronized void recordOpening(long logId) throws IOException {
-    highestOpenedLogId = Math.max(highestOpenedLogId, logId);
-    if (!isNew(logId)) {
-      return;
+  void recordOpening(long logId) throws IOException {
+    synchronized (this) {
+      highestOpenedLogId = Math.max(highestOpenedLogId, logId);
+      if (!isNew(logId)) {
+        return;
+      }
+      openingLogIds.add(logId);
     }
-    List<Range> ranges = Stream.concat(content.streamSkipped(), Stream.of(new Range(content.highestLogId() + 1, logId)))
-        .flatMap(range -> Stream.of(new Range(range.firstLogId(), Math.min(range.lastLogId(), logId - 1)),
-            new Range(Math.max(range.firstLogId(), logId + 1), range.lastLogId())))
-        .filter(range -> range.firstLogId() <= range.lastLogId()).toList();
-    writeContent(new Content(Math.max(content.highestLogId(), logId), List.of(),
-        ranges.subList(Math.max(0, ranges.size() - MAX_RANGE_COUNT), ranges.size())));
+    synchronized (writeLock) {
+      if (isNew(logId)) {
+        Content updated = content.withOpening(logId);
+        for (long otherLogId : takeOpeningLogIds()) {
+          updated = updated.withOpening(otherLogId);
+        }
+        writeContent(updated);
+      }
+    }
+  }
+
+  /** If their write fails, each caller repeats it for its own id. */
+  private synchronized List<Long> takeOpeningLogIds() {
+    List<Long> logIds = List.copyOf(openingLogIds);
+    openingLogIds.clear();
+    return logIds;
   }
 
   private void writeContent(Content newContent) throws IOException {

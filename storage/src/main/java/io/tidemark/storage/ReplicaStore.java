@@ -12,6 +12,7 @@ import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.storage.blob.BlobStore;
 import io.tidemark.storage.blob.FileBlobStore;
+import io.tidemark.storage.fs.AsyncWriter;
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.io.Blocks;
 import io.tidemark.storage.io.SerialExecutor;
@@ -48,6 +49,7 @@ public final class ReplicaStore implements LogStorage {
   private final SegmentSpace space = new SegmentSpace();
   private final SparePool spares;
   private final LogMaintenance maintenance;
+  private final WriteQueue writeQueue;
   private final FlushRouter flushRouter;
   private final SharedLogIndex sharedIndex;
   private final LogReader reader;
@@ -77,8 +79,8 @@ public final class ReplicaStore implements LogStorage {
     sharedIndex.setUnsealedPosition(unsealedPosition);
     reader = new LogReader(context, scope, listener, indexCache, maintenance, sharedIndex, replica);
     var writer = new LogWriter(context, scope, maintenance, spares, space, replica);
-    flushRouter = new FlushRouter(logId, scope,
-        new WriteQueue(scope, context.writeExecutor(), writer, shared.segments()),
+    writeQueue = new WriteQueue(scope, context.writeExecutor(), writer, shared.segments());
+    flushRouter = new FlushRouter(logId, scope, writeQueue,
         shared, new SpaceReservation(space, spares, unsealedPosition), reader::addScanPoint, recoveredLog.hardState());
     blobStore = new FileBlobStore(context, scope, maintenance::executeInOrder, directory.getBlobPath());
     space.setStartPosition(undeletedBytePosition);
@@ -89,6 +91,11 @@ public final class ReplicaStore implements LogStorage {
   /** Returns what the disk held when the replica was opened. */
   public RecoveredLog getRecoveredLog() {
     return recoveredLog;
+  }
+
+  /** Lets the event loop start the writes that only extend a segment. Call it before the first flush. */
+  public void setAsyncWriter(AsyncWriter writer) {
+    writeQueue.setAsyncWriter(writer);
   }
 
   public BlobStore getBlobStore() {

@@ -20,6 +20,11 @@ public interface EventLoop extends Executor {
   @Override
   void execute(Runnable task);
 
+  /** Runs a task after the others of this iteration, and before the connections are flushed. Call it on this loop. */
+  default void executeBeforeFlush(Runnable task) {
+    execute(task);
+  }
+
   /** Runs a task after a delay. May be called from any thread. */
   Timer schedule(long delayNanos, Runnable task);
 
@@ -43,6 +48,14 @@ public interface EventLoop extends Executor {
    * latest call counts. Call it on this loop.
    */
   default void setReplyDue(boolean isDue) {}
+
+  /**
+   * Runs {@code onReadable} in each iteration that finds the file descriptor readable, until the loop stops. Returns
+   * false if this loop cannot poll descriptors.
+   */
+  default boolean watchDescriptor(int descriptor, Runnable onReadable) {
+    return false;
+  }
 
   /** Returns the fraction of the recent time in which this loop worked. May be called from any thread. */
   default double getUtilization() {

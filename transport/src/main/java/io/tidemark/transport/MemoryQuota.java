@@ -3,8 +3,10 @@ package io.tidemark.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.CompositeByteBuf;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -14,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The memory that all clients of a node may hold for one purpose. Reservations are granted in the order of their
  * requests. Small and large ones have half of the capacity each, so that neither kind waits behind the other, and one
- * reservation may exceed its half. While any waits, holders that make no progress are told to give up. Thread-safe.
+ * reservation may exceed its half. While any waits or overdraws, holders that make no progress are told to give up.
+ * Thread-safe.
  */
 public final class MemoryQuota {
   /** The number of consecutive checks without progress, one second apart, after which a holder is stalled. */
@@ -22,10 +25,17 @@ public final class MemoryQuota {
   private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SMALL_BYTES = 2 << 20;
 
+  /** A buffer that several reservations may refer to. Equal values denote the same memory. */
+  public record SharedBuffer(Object owner, long id, int sizeBytes) {}
+
   private static final class SizeClass {
     private final Set<Reservation> waiters = new LinkedHashSet<>();
     private final Set<Reservation> watchedHolders = new LinkedHashSet<>();
+    /** The number of reservations that refer to each buffer. */
+    private final Map<SharedBuffer, Integer> referenceCounts = new HashMap<>();
     private long usedBytes;
+    /** Whether memory beyond the capacity was taken since the last check for stalled holders. */
+    private boolean wasOverdrawn;
   }
 
   private final long classCapacityBytes;
@@ -33,6 +43,8 @@ public final class MemoryQuota {
   private final int stallCheckCount;
   private final SizeClass small = new SizeClass();
   private final SizeClass large = new SizeClass();
+  /** The sizes of the shared buffers, once for each reference but the first. */
+  private long duplicateBytes;
   private boolean checkScheduled;
 
   /** {@code timerLoop} runs the checks for stalled holders. */
@@ -64,6 +76,10 @@ public final class MemoryQuota {
   /** Counts memory that is allocated already. Returns null, and counts nothing, at twice the capacity. */
   public synchronized @Nullable Reservation tryOverdraw(long sizeBytes) {
     Reservation reservation = new Reservation(sizeBytes);
+    if (reservation.sizeClass.usedBytes >= classCapacityBytes) {
+      reservation.sizeClass.wasOverdrawn = true;
+      scheduleCheck();
+    }
     // The caller may still hold the reservation under which it allocated these bytes.
     if ((reservation.sizeClass.usedBytes - sizeBytes) / 2 >= classCapacityBytes) {
       return null;
@@ -88,6 +104,11 @@ public final class MemoryQuota {
     return small.usedBytes + large.usedBytes;
   }
 
+  /** Like {@link #getUsedBytes}, but counts a shared buffer once for each reservation that refers to it. */
+  public synchronized long getReferencedBytes() {
+    return getUsedBytes() + duplicateBytes;
+  }
+
   private void scheduleCheck() {
     if (!checkScheduled) {
       checkScheduled = true;
@@ -99,7 +120,8 @@ public final class MemoryQuota {
     checkScheduled = false;
     List<Runnable> actions = new ArrayList<>();
     for (SizeClass sizeClass : List.of(small, large)) {
-      if (!sizeClass.waiters.isEmpty()) {
+      if (!sizeClass.waiters.isEmpty() || sizeClass.wasOverdrawn) {
+        sizeClass.wasOverdrawn = false;
         scheduleCheck();
         sizeClass.watchedHolders.stream().filter(Reservation::checkStalled)
             .forEach(holder -> actions.add(holder.onStalled));
@@ -113,6 +135,7 @@ public final class MemoryQuota {
     private final SizeClass sizeClass;
     private final CompletableFuture<Void> granted = new CompletableFuture<>();
     private long sizeBytes;
+    private List<SharedBuffer> sharedBuffers = List.of();
     private boolean closed;
     private LongSupplier getProgress = () -> 0;
     private Runnable onStalled = () -> {};
@@ -170,6 +193,19 @@ public final class MemoryQuota {
       successors.forEach(successor -> successor.granted.complete(null));
     }
 
+    /**
+     * Makes a granted reservation also cover {@code buffers}, without waiting. Each is counted once, until the last
+     * reservation that refers to it is closed. Call it at most once.
+     */
+    public void shareBuffers(List<SharedBuffer> buffers) {
+      synchronized (MemoryQuota.this) {
+        if (!closed) {
+          sharedBuffers = buffers;
+          countReferences(1);
+        }
+      }
+    }
+
     /** Takes over a reference to {@code buffer}, and returns a view whose last release closes this reservation. */
     public ByteBuf attachTo(ByteBuf buffer, Runnable onReleased) {
       return new CompositeByteBuf(buffer.alloc(), buffer.isDirect(), 1, buffer) {
@@ -189,10 +225,24 @@ public final class MemoryQuota {
       synchronized (MemoryQuota.this) {
         boolean holdsMemory = !closed && !sizeClass.waiters.remove(this);
         closed = true;
+        countReferences(-1);
+        sharedBuffers = List.of();
         sizeClass.watchedHolders.remove(this);
         successors = holdsMemory ? changeSize(0) : List.of();
       }
       successors.forEach(successor -> successor.granted.complete(null));
+    }
+
+    private void countReferences(int change) {
+      for (SharedBuffer buffer : sharedBuffers) {
+        Integer count =
+            sizeClass.referenceCounts.merge(buffer, change, (old, added) -> old + added == 0 ? null : old + added);
+        if (count == null || count == change) {
+          sizeClass.usedBytes += (long) change * buffer.sizeBytes();
+        } else {
+          duplicateBytes += (long) change * buffer.sizeBytes();
+        }
+      }
     }
 
     /** Returns the waiters that now hold memory. They are notified outside the lock. */

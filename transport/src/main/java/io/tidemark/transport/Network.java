@@ -12,6 +12,14 @@ public interface Network extends AutoCloseable {
   /** Returns the event loops; there is at least one. */
   List<EventLoop> getEventLoops();
 
+  /**
+   * Adds an event loop for long tasks. It can open connections and stops with the network, but accepts none and is not
+   * among {@link #getEventLoops}. A network that has a single thread returns that.
+   */
+  default EventLoop addPrivateEventLoop() {
+    return getEventLoops().get(0);
+  }
+
   /** Returns the allocator for payloads. */
   ByteBufAllocator getAllocator();
 
@@ -28,6 +36,12 @@ public interface Network extends AutoCloseable {
    * @throws IOException if the address cannot be bound; the message names it
    */
   void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException;
+
+  /** Like {@link #listen(Address, Function)}, but prefers {@code eventLoops} for the connections. */
+  default void listen(Address address, List<EventLoop> eventLoops, Function<Connection, ConnectionListener> acceptor)
+      throws IOException {
+    listen(address, acceptor);
+  }
 
   /**
    * Returns a view of this network whose connections begin with a {@link Handshake}, and which uses TLS in both

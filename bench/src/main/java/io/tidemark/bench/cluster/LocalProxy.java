@@ -50,6 +50,7 @@ public final class LocalProxy extends LocalProcess {
     List<String> racks = firstNode.nodes().stream().map(NodeInfo::rack).distinct().toList();
     Map<String, String> settings = new HashMap<>(Map.of("cluster-id", firstNode.clusterId(), "bootstrap",
         cluster.getBootstrap(), "address", address.toString(), "rack", racks.get((number - 1) % racks.size())));
+    settings.put("kafka-address", new Address(address.host(), address.port() + 1).toString());
     settings.put("http-address",
         new Address(address.host(), address.port() + ClusterOptions.PORTS_PER_NODE - 1).toString());
     if (cluster.findAdminFiles().isPresent()) {

@@ -151,7 +151,7 @@ public final class FlushStallShim {
     Process compiler;
     try {
       compiler = new ProcessBuilder("cc", "-O2", "-shared", "-fPIC", "-o", library.toString(), source.toString(),
-          "-ldl").redirectErrorStream(true).start();
+          "-ldl", "-pthread").redirectErrorStream(true).start();
     } catch (IOException e) {
       throw new UnavailableException("cc did not start: " + e.getMessage());
     }

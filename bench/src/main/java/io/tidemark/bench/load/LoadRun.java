@@ -20,6 +20,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -214,11 +215,19 @@ public final class LoadRun implements AutoCloseable {
             + group.name().replaceAll("\\W", "-");
         Reader reader = new Reader(context, group, index, consumerName, racks.get(readerIndex % racks.size()));
         readers.add(reader);
-        WeightedSampler.drawDistinctIndexes(logWeights, logCount, random).forEach(logIndex -> subscriptions
+        selectLogs(logWeights, logCount, index, random).forEach(logIndex -> subscriptions
             .add(group.shardCount() > 0 ? new ShardInstance(context, reader, context.logs.get(logIndex))
                 : new Subscription(context, reader, context.logs.get(logIndex), random.nextDouble())));
       }
     }
+  }
+
+  /** The readers of a group take consecutive partitions, so that few of them cover a log that none could read alone. */
+  private List<Integer> selectLogs(double[] logWeights, int logCount, int indexInGroup, SplittableRandom random) {
+    return context.workload.partitioned()
+        ? IntStream.range(0, Math.min(logCount, logWeights.length))
+            .mapToObj(position -> Math.floorMod((long) indexInGroup * logCount + position, logWeights.length)).toList()
+        : WeightedSampler.drawDistinctIndexes(logWeights, logCount, random);
   }
 
   private void drainBacklog() throws IOException, InterruptedException {

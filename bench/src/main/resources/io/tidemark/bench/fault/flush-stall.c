@@ -1,17 +1,21 @@
 /*
  * Loaded into nodes with LD_PRELOAD. fsync and fdatasync do not return while a slot of the control file, which
- * TIDEMARK_STALL_CONTROL names and FlushStallShim.java writes, holds the id of this process.
+ * TIDEMARK_STALL_CONTROL names and FlushStallShim.java writes, holds the id of this process. Submissions to an
+ * io_uring return at once, as they do on a stalled disk, but reach the kernel only after the stall.
  */
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
 #include <fcntl.h>
+#include <pthread.h>
 #include <signal.h>
+#include <stdarg.h>
 #include <stdatomic.h>
 #include <stdint.h>
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <time.h>
 #include <unistd.h>
 
@@ -108,4 +112,60 @@ int fsync(int descriptor) {
 
 int fdatasync(int descriptor) {
   return run_flush(next_fdatasync, descriptor);
+}
+
+struct submission {
+  long ring_descriptor;
+  long entry_count;
+};
+
+static int submission_pipe[2];
+
+static long call_next_syscall(long number, const long arguments[6]) {
+  /* Another library's constructor may make a system call before map_control_file has run. */
+  static long (*_Atomic next_syscall)(long, ...);
+  if (next_syscall == NULL) {
+    next_syscall = (long (*)(long, ...))dlsym(RTLD_NEXT, "syscall");
+  }
+  return next_syscall(number, arguments[0], arguments[1], arguments[2], arguments[3], arguments[4], arguments[5]);
+}
+
+/* Never returns, because the kernel cancels the requests of a thread that exits. */
+static void *submit_after_stalls(void *unused) {
+  for (struct submission submission;;) {
+    if (read(submission_pipe[0], &submission, sizeof submission) == sizeof submission) {
+      wait_while_stalled();
+      call_next_syscall(SYS_io_uring_enter, (long[6]){submission.ring_descriptor, submission.entry_count});
+    }
+  }
+  return unused;
+}
+
+static void start_submission_thread(void) {
+  pthread_t thread;
+  if (pipe2(submission_pipe, O_CLOEXEC) != 0 || pthread_create(&thread, NULL, submit_after_stalls, NULL) != 0) {
+    abort();
+  }
+}
+
+static long defer_submission(struct submission submission) {
+  static pthread_once_t once = PTHREAD_ONCE_INIT;
+  pthread_once(&once, start_submission_thread);
+  return write(submission_pipe[1], &submission, sizeof submission) < 0 ? -1 : submission.entry_count;
+}
+
+long syscall(long number, ...) {
+  long arguments[6];
+  va_list list;
+  va_start(list, number);
+  for (int index = 0; index < 6; index++) {
+    arguments[index] = va_arg(list, long);
+  }
+  va_end(list);
+  for (size_t index = 0; number == SYS_io_uring_enter && index < slot_count; index++) {
+    if (is_stalled(&slots[index])) {
+      return defer_submission((struct submission){arguments[0], arguments[1]});
+    }
+  }
+  return call_next_syscall(number, arguments);
 }

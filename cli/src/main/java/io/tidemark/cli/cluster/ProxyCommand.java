@@ -8,6 +8,7 @@ import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.ProxyHttpListener;
+import io.tidemark.kafka.ProxyKafkaListener;
 import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.process.ProxyProcess;
 import java.io.IOException;
@@ -41,6 +42,7 @@ public final class ProxyCommand extends BaseCommand {
     ProxyConfig config = loadConfig();
     try (ProxyProcess process = ProxyProcess.start(config);
         ProxyHttpListener _ = ProxyHttpListener.start(config, process).orElse(null)) {
+      ProxyKafkaListener.start(config, process);
       if (getOutput().isJson()) {
         getOutput().printJson(new JsonObject().put("address", config.address().toString()).put("rack", config.rack()));
         getOutput().flush();

@@ -2,6 +2,7 @@ package io.tidemark.cli.stream;
 
 import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
+import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
@@ -113,6 +114,10 @@ public final class ArchiveCommands {
     @Parameters(paramLabel = "CLUSTER_ID", description = "The lost cluster's id, with which its instances begin.")
     private String clusterId = "";
 
+    @Option(names = "--force", description = "Also retire an instance that no existing log was restored from up to "
+        + "its end. Its other records can never be read again.")
+    private boolean force;
+
     @Mixin
     private ArchiveOptions archive = new ArchiveOptions();
 
@@ -126,6 +131,9 @@ public final class ArchiveCommands {
           throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive has no instance of cluster "
               + Names.quote(clusterId) + " from which a log was restored; 'archive verify' lists the instances");
         }
+        if (!force) {
+          sources.forEach(source -> requireCompleteSuccessor(reader, source));
+        }
         for (Manifest source : sources) {
           Retirement.retireInstance(reader, source);
           getOutput().printResult(
@@ -133,6 +141,15 @@ public final class ArchiveCommands {
               "Retired instance " + source.keys().instance() + " of log " + source.keys().logName() + ".");
         }
       });
+    }
+
+    private static void requireCompleteSuccessor(ArchiveReader reader, Manifest source) {
+      if (!Retirement.hasCompleteSuccessor(reader, source)) {
+        throw new CommandFailure(ErrorCode.INVALID_ARGUMENT.name(),
+            "no existing log was restored from instance " + source.keys().instance() + " of log "
+                + Names.quote(source.keys().logName()) + " up to its end offset " + source.getRange().endOffset()
+                + ", so nothing was retired; restore it, or pass --force to lose the records that only it holds");
+      }
     }
   }
 }

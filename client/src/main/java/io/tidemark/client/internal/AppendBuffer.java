@@ -28,7 +28,7 @@ final class AppendBuffer {
 
   private final ClientContext context;
   private final int maxRecordBytes;
-  private final Runnable sendTask;
+  private final Runnable requestSend;
   private final Deque<PendingBatch> batches = new ArrayDeque<>();
   private long nextSequence;
   private long lastNumber;
@@ -40,10 +40,10 @@ final class AppendBuffer {
   private @Nullable AppendException rejection;
   private CompletableFuture<Response> lastCompletion = CompletableFuture.completedFuture(Response.DONE);
 
-  /** {@code sendTask} is queued on the event loop whenever a batch has become ready to send. */
-  AppendBuffer(ClientContext context, SessionResponse.SessionOpened opened, Runnable sendTask) {
+  /** {@code requestSend} runs on the appending thread whenever a batch has become ready to send. */
+  AppendBuffer(ClientContext context, SessionResponse.SessionOpened opened, Runnable requestSend) {
     this.context = context;
-    this.sendTask = sendTask;
+    this.requestSend = requestSend;
     maxRecordBytes = opened.maxRecordBytes();
     lastNumber = opened.lastNumber();
   }
@@ -122,7 +122,7 @@ final class AppendBuffer {
     boolean isNewBatch = batches.size() > previousBatchCount;
     boolean reachesMinimum = batch.getSize() >= minSendBytes && (isNewBatch || previousSize < minSendBytes);
     if (reachesMinimum || isNewBatch && previousBatchCount > 0) {
-      context.loop.execute(sendTask);
+      requestSend.run();
     }
   }
 
@@ -164,6 +164,10 @@ final class AppendBuffer {
   /** Returns a future that completes after all accepted records, or fails like the first of them that fails. */
   synchronized CompletableFuture<Response> getLastCompletion() {
     return lastCompletion;
+  }
+
+  synchronized long getBufferedBytes() {
+    return bufferedBytes;
   }
 
   synchronized boolean isFull() {

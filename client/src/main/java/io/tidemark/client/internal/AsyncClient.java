@@ -44,13 +44,20 @@ public final class AsyncClient implements AutoCloseable {
   /** Creates a client that connects on first use. It draws from {@code random} only here and on {@code loop}. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
       RandomGenerator random) {
-    this(network, loop, bootstrap, options, random, NodeInfo::address, new ClusterPin(options.getClusterId()));
+    this(network, loop, bootstrap, options, random, new SharedReads());
+  }
+
+  /** Creates a client whose subscriptions share records with those of the other users of {@code sharedReads}. */
+  public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
+      RandomGenerator random, SharedReads sharedReads) {
+    context = new ClientContext(network, loop, bootstrap, options, random, NodeInfo::address,
+        new ClusterPin(options.getClusterId()), sharedReads);
   }
 
   /** Creates the client of a node, which may reach a replica at another address than the advertised one. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
       RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster) {
-    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress, cluster);
+    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress, cluster, new SharedReads());
   }
 
   public EventLoop getEventLoop() {

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
-import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
@@ -26,7 +25,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Reads consecutive records from one replica, and resumes on another at the exact offset. While one connection is too
- * slow, a {@link StripedReader} supplies them.
+ * slow, a {@link StripedReader} supplies them, or another subscription of the process ({@link SubscriptionSharing}).
  */
 public final class AsyncSubscription {
   private static final Logger LOGGER = LoggerFactory.getLogger(AsyncSubscription.class);
@@ -43,9 +42,12 @@ public final class AsyncSubscription {
   private final LeaderAvoidance leaderAvoidance;
   private final SourceChoice sourceChoice;
   private final Timer retryTimer;
-  private final Timer timeoutTimer;
+  private final SubscriptionTimeout timeout;
   private final Timer idleTimer;
   private final StripePolicy stripePolicy;
+  private final Callbacks callbacks = new Callbacks();
+  private final SubscriptionSharing sharing;
+  private final DeliveryMonitor monitor;
   private final Operation operation = new Operation() {
     @Override
     public void start() {
@@ -79,10 +81,6 @@ public final class AsyncSubscription {
   private boolean awaitingBacklog;
   /** Whether a local reader asks for a barrier nevertheless, so that a replica without a leader sends it elsewhere. */
   private boolean requestsBarrier;
-  private long startFrameCount;
-  /** Whether the latest attempt that ended was refused by its node, rather than lost. */
-  private boolean hasNodeAnswered;
-  private String lastProblem = "";
 
   AsyncSubscription(ClientContext context, Response.LogLocation location, SubscriptionSpec spec,
       SubscriptionListener listener) {
@@ -97,7 +95,9 @@ public final class AsyncSubscription {
     leaderAvoidance = new LeaderAvoidance(context.random);
     sourceChoice = new SourceChoice(context, spec, this::resubscribe);
     retryTimer = new Timer(context.loop, this::sendSubscribe);
-    timeoutTimer = new Timer(context.loop, this::handleTimeout);
+    timeout = new SubscriptionTimeout(context, spec, LogRoute.describeLog(location), this::fail);
+    sharing = new SubscriptionSharing(context, location.logId(), window, callbacks);
+    monitor = new DeliveryMonitor(context, location.logId(), callbacks);
     idleTimer = new Timer(context.loop, this::findCurrentReplica);
     stripePolicy = new StripePolicy(context.loop.getNanoTime());
   }
@@ -125,11 +125,6 @@ public final class AsyncSubscription {
     } else {
       startStripesIfNeeded();
     }
-  }
-
-  /** Returns the size of the stripes that wait for an earlier batch or for credit. Call it on the event loop. */
-  public long getBufferedBytes() {
-    return stripes == null ? 0 : stripes.getBufferedBytes();
   }
 
   /** Returns the log's version when the subscription opened. Callable from any thread. */
@@ -165,19 +160,8 @@ public final class AsyncSubscription {
   }
 
   private void startTimeout() {
-    if (!ended && !spec.timeout().isZero() && !(opened && spec.follow()) && !timeoutTimer.isScheduled()) {
-      startFrameCount = context.connections.getFrameCount();
-      timeoutTimer.scheduleIfIdle(spec.timeout().toNanos());
-    }
-  }
-
-  private void handleTimeout() {
-    if (spec.nodeId() != 0 && !hasNodeAnswered) {
-      fail(Failure.of(ErrorCode.UNREACHABLE, "node " + spec.nodeId() + " did not answer within "
-          + Units.formatDuration(spec.timeout()) + " (" + lastProblem + "); start it, or read from another node"));
-    } else {
-      fail(context.createTimeoutFailure(LogRoute.describeLog(location), spec.timeout(), startFrameCount, lastProblem,
-          false));
+    if (!ended && !(opened && spec.follow())) {
+      timeout.startIfIdle();
     }
   }
 
@@ -199,39 +183,26 @@ public final class AsyncSubscription {
       return;
     }
     awaitingBacklog = false;
-    LogRequest request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local() && !requestsBarrier,
-        spec.consumerName(),
-        window.resetCredit(), leaderEpochId, spec.filter());
-    exchange = context.connections.send(address, spec.nodeId(), request, List.of(),
-        (response, payload) -> handleResponse(address, response, payload))
+    sharing.startAttempt(address, spec.follow() && !spec.local() && sourceChoice.allowsStripes());
+    var request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local() && !requestsBarrier,
+        spec.consumerName(), sharing.isBorrowing() ? 0 : window.resetCredit(), leaderEpochId, spec.filter());
+    ResponseHandler handler = (response, payload) -> handleResponse(address, response, payload);
+    exchange = (sharing.isBorrowing() ? context.connections.sendWithoutCredit(address, request, handler)
+        : context.connections.send(address, spec.nodeId(), request, List.of(), handler))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
   }
 
   /** The known location lacks the requested node, but may be outdated or come from a node that is cut off. */
   private void confirmReplicas() {
-    lastProblem = "it is not a known replica, and no majority of the metadata log has confirmed that";
-    new LogResolution(context, location.name(), context.options.getRequestTimeout()).start(true)
-        .whenComplete((confirmed, error) -> {
-          if (error != null) {
-            fail(Failures.unwrapFailure(error));
-          } else if (confirmed.logId() != location.logId()) {
-            fail(Failure.of(ErrorCode.UNKNOWN_LOG, LogRoute.describeLog(location) + " was deleted"));
-          } else {
-            context.updateRoute(confirmed);
-            continueAtReplica(confirmed);
-          }
-        });
-  }
-
-  private void continueAtReplica(Response.LogLocation confirmed) {
-    if (rankReplicas().isEmpty()) {
-      fail(Failure.of(ErrorCode.INVALID_ARGUMENT, "node " + spec.nodeId() + " has no replica of "
-          + LogRoute.describeLog(location) + "; its replicas are on the nodes "
-          + confirmed.replicas().stream().map(NodeInfo::nodeId).toList()));
-    } else {
-      rotation.restart();
-      sendSubscribe();
-    }
+    timeout.recordProblem("it is not a known replica, and no majority of the metadata log has confirmed that");
+    ReplicaConfirmation.confirmReplica(context, location, getRoute(), spec.nodeId()).whenComplete((unused, error) -> {
+      if (error != null) {
+        fail(Failures.unwrapFailure(error));
+      } else {
+        rotation.restart();
+        sendSubscribe();
+      }
+    });
   }
 
   private void handleResponse(Address address, Response response, ByteBuf payload) {
@@ -260,10 +231,11 @@ public final class AsyncSubscription {
 
   private void startStripesIfNeeded() {
     if (exchange != null && stripeSource != null && sourceChoice.allowsStripes() && listener.allowsStripes()
-        && spec.filter().matchesAll()
-        && (!peerShares.isEmpty() || stripePolicy.shouldStartStripes(context.loop.getNanoTime()))) {
+        && spec.filter().matchesAll() && !sharing.isBorrowing()
+        && (!peerShares.isEmpty() || stripePolicy.shouldStartStripes(context.loop.getNanoTime()))
+        && !sharing.startSharing()) {
       LOGGER.debug("Reading {} in stripes from offset {}", LogRoute.describeLog(location), nextOffset);
-      stripes = new StripedReader(context, new StripeOwner(), listener, stripePolicy,
+      stripes = new StripedReader(context, callbacks, listener, stripePolicy,
           new StripeStream(stripeSource, true, exchange, nextOffset, window.getCreditBytes()), leaderEpochId);
       exchange = null;
       stripes.setPeerShares(peerShares);
@@ -317,10 +289,15 @@ public final class AsyncSubscription {
       firstOffset = nextOffset;
       leaderEpochId = leaderEpochId == 0 ? subscribed.leaderEpochId() : leaderEpochId;
       stopOffset = spec.follow() ? Long.MAX_VALUE : subscribed.endOffset();
-      timeoutTimer.cancel();
+      timeout.cancel();
       listener.onHistory(leaderEpochId);
+      // The nodes follow the metadata log, and must be silent while it is idle.
+      if (location.logId() != ClientContext.METADATA_LOG_ID && quietNanos == 0 && !spec.local()) {
+        monitor.start();
+      }
       listener.onOpened(nextOffset, subscribed.endOffset());
     }
+    sharing.setSourceOpen(true);
     sourceAcceptsStripes = subscribed.acceptsStripes();
     awaitingBacklog = nextOffset < subscribed.endOffset();
     if (!awaitingBacklog) {
@@ -333,7 +310,7 @@ public final class AsyncSubscription {
 
   private void handleRecords(Address address, ByteBuf payload, ReadResponse.Records records) {
     if (!listener.admitRecords(payload.readableBytes(), () -> context.loop.execute(this::sendSubscribe))) {
-      timeoutTimer.cancel();
+      timeout.cancel();
       sourceChoice.stopWatching();
       cancelExchange();
       rotation.restart();
@@ -353,10 +330,12 @@ public final class AsyncSubscription {
 
   private void deliverRecords(ByteBuf payload, long endOffset, ReadResponse.Records records) {
     awaitingBacklog = false;
-    timeoutTimer.cancel();
+    timeout.cancel();
     rotation.resetBackoff();
-    window.recordDelivery(payload.readableBytes());
     long fromOffset = nextOffset;
+    sharing.recordDelivery(new SharedReads.Delivery(payload, fromOffset, endOffset, leaderEpochId,
+        records.leaderEpochId(), records.visibleOffset()));
+    window.recordDelivery(payload.readableBytes());
     nextOffset = Math.min(endOffset, stopOffset);
     leaderEpochId = records.leaderEpochId();
     lastVisibleOffset = records.visibleOffset();
@@ -368,6 +347,7 @@ public final class AsyncSubscription {
     restartIdleTimer();
     listener.onHistory(leaderEpochId);
     listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());
+    sharing.searchLender();
     completeIfAtStop();
   }
 
@@ -391,10 +371,7 @@ public final class AsyncSubscription {
       fail(failure);
       return;
     }
-    hasNodeAnswered = !Failures.isConnectionLoss(failure);
-    if (lastProblem.isEmpty() || hasNodeAnswered || spec.nodeId() != 0) {
-      lastProblem = failure.message();
-    }
+    timeout.recordFailure(failure);
     if (awaitingBacklog && failure.code() == ErrorCode.OUTCOME_UNKNOWN) {
       // On a slow link one large frame looks like silence, and would be abandoned on every replica in turn.
       silenceLimitNanos = Math.min(2 * silenceLimitNanos, MAX_SILENCE_LIMIT_NANOS);
@@ -412,7 +389,7 @@ public final class AsyncSubscription {
     window.releaseReturnedBytes();
     if (stripes != null) {
       stripes.resumeDelivery();
-    } else if (exchange != null && exchange.isSent()) {
+    } else if (exchange != null && exchange.isSent() && !sharing.isBorrowing()) {
       int grantedBytes = window.refillCredit();
       if (grantedBytes > 0) {
         exchange.sendControl(new StreamControl.AddCredit(grantedBytes));
@@ -439,8 +416,10 @@ public final class AsyncSubscription {
     sourceChoice.stopWatching();
     cancelExchange();
     retryTimer.cancel();
-    timeoutTimer.cancel();
+    timeout.cancel();
     idleTimer.cancel();
+    monitor.close();
+    sharing.close();
     context.removeOperation(operation);
   }
 
@@ -455,10 +434,31 @@ public final class AsyncSubscription {
       listener.onStripesDiscarded();
     }
     stripeSource = null;
+    sharing.setSourceOpen(false);
     stripePolicy.restartInterval(context.loop.getNanoTime());
   }
 
-  private final class StripeOwner implements StripedReader.Owner {
+  private final class Callbacks implements StripedReader.Owner, SubscriptionSharing.Owner, DeliveryMonitor.Owner {
+    @Override
+    public long getNextOffset() {
+      return nextOffset;
+    }
+
+    @Override
+    public boolean expectsRecords() {
+      return (exchange != null || stripes != null) && window.isListenerCurrent();
+    }
+
+    @Override
+    public void resubscribe() {
+      AsyncSubscription.this.resubscribe();
+    }
+
+    @Override
+    public void deliverRecords(ByteBuf batches, long endOffset, ReadResponse.Records records) {
+      AsyncSubscription.this.deliverRecords(batches, endOffset, records);
+    }
+
     @Override
     public List<Address> rankReplicas() {
       return Stream.concat(sourceChoice.listOtherProxies().stream(), getRoute().rankReplicas().stream()).toList();

@@ -2,7 +2,6 @@ package io.tidemark.client.internal;
 
 import io.tidemark.client.AppendException;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
@@ -23,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>
  * Invariants: {@code window} starts at the oldest batch that has not completed and holds at most
- * {@link Limits#SESSION_WINDOW_BATCHES}; no batch at or after {@code failedSequence} is sent.
+ * {@link SessionResponse.SessionOpened#getWindowBatches}; no batch at or after {@code failedSequence} is sent.
  */
 final class BatchSender implements Operation, LogRoute.Watcher {
   /** The answers that show that an attempt stored nothing. */
@@ -32,13 +31,6 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       ErrorCode.SESSION_FENCED, ErrorCode.UNKNOWN_LOG, ErrorCode.INVALID_ARGUMENT, ErrorCode.MALFORMED_REQUEST,
       ErrorCode.UNREACHABLE, ErrorCode.ACCESS_DENIED, ErrorCode.UNAUTHENTICATED, ErrorCode.UNSUPPORTED_VERSION);
 
-  /**
-   * Each unanswered batch raises the size of the next by this much. A busy session then does not wait a round trip to
-   * send, and a request is never spent on a few bytes. See journal/decisions/25-append-path.md and
-   * journal/measurements/92-second-speed-pass.md.
-   */
-  private static final long PIPELINE_STEP_BYTES = 1 << 10;
-
   private final ClientContext context;
   private final Response.LogLocation location;
   private final long sessionId;
@@ -46,7 +38,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final LogRoute route;
   private final AppendBuffer buffer;
   private final Deque<PendingBatch> window = new ArrayDeque<>();
-  private final SendWindow sendWindow = new SendWindow();
+  private final SendWindow sendWindow;
+  private final OverloadDetector overloadDetector;
   private final Backoff backoff;
   private final Timer retryTimer;
   private final Timer timeoutTimer;
@@ -69,11 +62,14 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     // Both start too far in the past to count as recent.
     acknowledgementNanos = context.loop.getNanoTime() - context.options.getAppendTimeout().toNanos();
     overloadNanos = acknowledgementNanos;
+    sendWindow = new SendWindow(context.options, opened.getWindowBatches());
     route = context.getRoute(location);
     backoff = new Backoff(context.random);
     retryTimer = new Timer(context.loop, this::advance);
     timeoutTimer = new Timer(context.loop, this::checkTimeout);
-    buffer = new AppendBuffer(context, opened, this::advance);
+    Runnable sendTask = this::advance;
+    buffer = new AppendBuffer(context, opened, () -> context.appendPacer.submitSend(location.logId(), sendTask));
+    overloadDetector = new OverloadDetector(buffer, context.options.getOverloadTimeout());
   }
 
   AppendBuffer getBuffer() {
@@ -140,12 +136,13 @@ final class BatchSender implements Operation, LogRoute.Watcher {
         sendBatch(batch, leader);
       }
     }
-    while (failure == null && window.size() < maxBatchCount) {
+    while (failure == null && !sendWindow.isFull()) {
       PendingBatch batch = buffer.pollBatch();
       if (batch == null) {
         return;
       }
       window.addLast(batch);
+      sendWindow.addBatch(batch.getSize());
       try {
         batch.seal(context.options.getCompression());
       } catch (RuntimeException | Error e) {
@@ -155,13 +152,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
         context.loop.execute(this::advance);
         return;
       }
-      updateMinSendBytes();
+      buffer.setMinSendBytes(sendWindow.getMinSendBytes());
       sendBatch(batch, leader);
     }
-  }
-
-  private void updateMinSendBytes() {
-    buffer.setMinSendBytes(Math.max(0, window.size() + 1 - context.options.getBatchesInFlight()) * PIPELINE_STEP_BYTES);
   }
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
@@ -201,8 +194,14 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     backoff.reset();
     route.countAcknowledgement();
     sendWindow.onAcknowledged();
-    acknowledgementNanos = context.loop.getNanoTime();
-    checkOverloadTimeout(acknowledgementNanos);
+    long nowNanos = context.loop.getNanoTime();
+    overloadDetector.recordAcknowledgement(batch, getSilenceNanos(nowNanos), nowNanos);
+    acknowledgementNanos = nowNanos;
+    checkOverload(nowNanos);
+  }
+
+  private long getSilenceNanos(long nowNanos) {
+    return Math.min(nowNanos - acknowledgementNanos, nowNanos - window.getFirst().creationNanos);
   }
 
   private void handleOverload(Failure refusal) {
@@ -212,21 +211,26 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     }
     overloadNanos = context.loop.getNanoTime();
     overloadReason = refusal.message();
-    checkOverloadTimeout(overloadNanos);
+    overloadDetector.recordRefusal(getSilenceNanos(overloadNanos), overloadNanos);
+    checkOverload(overloadNanos);
+  }
+
+  private void checkOverload(long nowNanos) {
+    Duration timeout = context.options.getOverloadTimeout();
+    long waitNanos = nowNanos - window.getFirst().creationNanos;
+    if (nowNanos - overloadNanos < context.options.getAppendTimeout().toNanos() && waitNanos >= timeout.toNanos()) {
+      failUnsentBatches("the node had no capacity within " + Units.formatDuration(timeout));
+    } else if (overloadDetector.isSustained(waitNanos) && context.options.failsOnSustainedOverload()) {
+      failUnsentBatches("the session keeps exceeding its share, and sets no overloadTimeout to wait for");
+    }
   }
 
   /** Fails the batches that the leader does not have. The others get their answers, so no outcome is unknown. */
-  private void checkOverloadTimeout(long nowNanos) {
-    Duration timeout = context.options.getOverloadTimeout();
-    if (nowNanos - overloadNanos >= context.options.getAppendTimeout().toNanos()
-        || nowNanos - window.getFirst().creationNanos < timeout.toNanos()) {
-      return;
-    }
+  private void failUnsentBatches(String problem) {
     window.stream().filter(batch -> batch.attempt == null && !batch.isAcknowledged()).findFirst()
         .or(() -> Optional.ofNullable(buffer.peekBatch()))
         .ifPresent(batch -> recordFailure(batch.sequence, Failure.of(ErrorCode.OVERLOADED,
-            LogRoute.describeLog(location) + ": the node had no capacity within " + Units.formatDuration(timeout)
-                + " (" + overloadReason + "); retry later")));
+            LogRoute.describeLog(location) + ": " + problem + " (" + overloadReason + "); retry later")));
   }
 
   private void recordFailure(long sequence, Failure reason) {
@@ -242,9 +246,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     List<PendingBatch> finished = new ArrayList<>();
     while (!window.isEmpty() && (window.getFirst().isAcknowledged()
         || window.getFirst().sequence >= failedSequence && window.getFirst().attempt == null)) {
+      sendWindow.removeBatch(window.getFirst().getSize());
       finished.add(window.removeFirst());
     }
-    updateMinSendBytes();
+    buffer.setMinSendBytes(sendWindow.getMinSendBytes());
     if (failure != null && window.isEmpty()) {
       for (PendingBatch batch = buffer.pollBatch(); batch != null; batch = buffer.pollBatch()) {
         finished.add(batch);

@@ -26,7 +26,7 @@ import java.util.random.RandomGenerator;
 final class ClientContext {
   private static final int MAX_CONTACT_COUNT = 32;
   /** A node locates this log without a barrier, so no such answer is confirmed. */
-  private static final long METADATA_LOG_ID = 0;
+  static final long METADATA_LOG_ID = 0;
 
   final EventLoop loop;
   final ByteBufAllocator allocator;
@@ -35,6 +35,9 @@ final class ClientContext {
   final ConnectionPool connections;
   final LeaderDiscovery leaderDiscovery;
   final ProxyLocator proxies;
+  final SharedReads sharedReads;
+  final boolean usesTls;
+  final AppendPacer appendPacer;
 
   /** The nodes to ask about the cluster. The last one that answered is first, so a client reads its own writes. */
   private final List<Address> contacts;
@@ -45,7 +48,9 @@ final class ClientContext {
   private volatile boolean closed;
 
   ClientContext(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
-      RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster) {
+      RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster, SharedReads sharedReads) {
+    this.sharedReads = sharedReads;
+    usesTls = network.getCredentials().tls().isPresent();
     this.getDialAddress = getDialAddress;
     this.loop = loop;
     this.options = options;
@@ -57,6 +62,7 @@ final class ClientContext {
     connections = new ConnectionPool(network, loop, cluster, contacts);
     leaderDiscovery = new LeaderDiscovery(loop, connections, routes);
     proxies = new ProxyLocator(this, loop);
+    appendPacer = new AppendPacer(loop);
   }
 
   /** Starts an operation in a later task, or returns false if the client is closed. Callable from any thread. */
@@ -167,6 +173,11 @@ final class ClientContext {
     if (contacts.size() < MAX_CONTACT_COUNT) {
       contacts.add(address);
     }
+  }
+
+  /** Identifies the cluster also by its addresses, since a running copy of it has the same ids. */
+  String identifyClusterCopy() {
+    return connections.identifyCluster() + bootstrap.stream().map(Address::toString).sorted().toList();
   }
 
   /** Returns the bootstrap nodes and the learned ones in random order, those that have failed recently last. */

@@ -29,6 +29,11 @@ public final class ClusterPin {
     return !clusterId.isEmpty();
   }
 
+  /** Returns the UUID of the pinned cluster, or an empty string. */
+  String getUuid() {
+    return clusterUuid;
+  }
+
   /** Returns false if the two nodes state different names or different UUIDs. */
   static boolean mayShareCluster(Handshake.Accepted first, Handshake.Accepted second) {
     if (first.clusterId().isEmpty() || second.clusterId().isEmpty()) {

@@ -52,6 +52,12 @@ final class ConnectionPool {
     idleCheck = new Timer(loop, this::closeIdleConnections);
   }
 
+  /** Returns the cluster's UUID, or the bootstrap addresses if its nodes state none. */
+  String identifyCluster() {
+    return cluster.getUuid().isEmpty() ? bootstrap.stream().map(Address::toString).sorted().toList().toString()
+        : cluster.getUuid();
+  }
+
   /** Sends a request and takes over one reference to each buffer. The handler is called in a later task. */
   Exchange send(Address address, Message request, List<ByteBuf> payload, ResponseHandler handler) {
     return send(address, 0, request, payload, handler);
@@ -61,7 +67,21 @@ final class ConnectionPool {
   Exchange send(Address address, int nodeId, Message request, List<ByteBuf> payload, ResponseHandler handler) {
     boolean isBulk = request instanceof LogRequest.Subscribe || request instanceof SnapshotRequest.WriteSnapshotChunk
         || request instanceof SnapshotRequest.ReadSnapshotChunk;
-    Map<Address, NodeConnection> connections = isBulk ? bulkConnections : requestConnections;
+    return startExchange(isBulk ? bulkConnections : requestConnections, address, nodeId, request, payload, handler);
+  }
+
+  /** Sends a subscription that will receive no records, so that its answer waits behind none. */
+  Exchange sendWithoutCredit(Address address, LogRequest.Subscribe request, ResponseHandler handler) {
+    return startExchange(requestConnections, address, 0, request, List.of(), handler);
+  }
+
+  /** Closes the connections for records that have no request, so that their senders drop what they have queued. */
+  void closeAbandonedConnections() {
+    bulkConnections.values().removeIf(NodeConnection::closeIfIdle);
+  }
+
+  private Exchange startExchange(Map<Address, NodeConnection> connections, Address address, int nodeId,
+      Message request, List<ByteBuf> payload, ResponseHandler handler) {
     NodeConnection connection = connections.get(address);
     if (connection == null || connection.isClosed()) {
       refusals.remove(address);

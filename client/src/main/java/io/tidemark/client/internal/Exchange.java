@@ -7,7 +7,6 @@ import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
-import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
@@ -77,15 +76,6 @@ final class Exchange {
     if (sent) {
       connection.sendFrame(requestId, control, List.of());
     }
-  }
-
-  /** Sends a ping on the same connection, and runs {@code onAnswer} if this exchange is then still open. */
-  void sendPing(Runnable onAnswer) {
-    connection.startExchange(0, new NodeRequest.Ping(), List.of(), (response, unused) -> {
-      if (!ended && !(response instanceof Failure)) {
-        onAnswer.run();
-      }
-    });
   }
 
   /** Ends the exchange without calling its handler. */

@@ -190,6 +190,8 @@ final class LogRoute {
       Optional<NodeInfo> successor = findReplica(failure.leaderId());
       probeTimer.reschedule(successor.isPresent() ? PROBE_INTERVAL_NANOS : 0);
       changeLeader(null);
+      // An immediate answer would only describe the election, and take the successor's time to win it.
+      hasReport = successor.isPresent();
       successor.ifPresent(this::probeReplica);
     } else if (isLeaderLost && node.equals(forwarder)) {
       changeLeader(null);

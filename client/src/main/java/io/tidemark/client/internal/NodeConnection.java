@@ -113,12 +113,18 @@ final class NodeConnection implements ConnectionListener {
 
   /** Closes the connection if no request has used it since the previous call, and returns whether it is closed. */
   boolean closeIfUnused() {
-    if (!closed && exchanges.isEmpty() && lastRequestId == checkedRequestId) {
+    boolean isUnused = lastRequestId == checkedRequestId;
+    checkedRequestId = lastRequestId;
+    return isUnused ? closeIfIdle() : closed;
+  }
+
+  /** Closes the connection if it has no open request, and returns whether it is closed. */
+  boolean closeIfIdle() {
+    if (!closed && exchanges.isEmpty()) {
       closed = true;
       silenceCheck.cancel();
       connection.close();
     }
-    checkedRequestId = lastRequestId;
     return closed;
   }
 

@@ -4,7 +4,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Decides from a subscription's throughput when it needs several connections, and when one suffices again. */
 final class StripePolicy {
-  private static final long CONGESTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+  private static final long CONGESTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
   private static final long REVIEW_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MINUTES.toNanos(5);
   /** The part of an interval in which the source must have had a backlog. */
@@ -36,6 +36,11 @@ final class StripePolicy {
   }
 
   boolean shouldStartStripes(long nowNanos) {
+    if (congestedNanos == 0) {
+      // The interval begins with the congestion, which would otherwise have to outlast a second one.
+      restartInterval(nowNanos);
+      return false;
+    }
     long elapsedNanos = nowNanos - intervalStartNanos;
     if (elapsedNanos < CONGESTION_INTERVAL_NANOS || messageCount < MIN_MESSAGE_COUNT) {
       return false;

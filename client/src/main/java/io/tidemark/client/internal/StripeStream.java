@@ -9,6 +9,9 @@ import io.tidemark.protocol.stripe.Slots;
 /** The slots and the credit of one source of a {@link StripedReader}. */
 final class StripeStream {
   private static final int STEPS_PER_WINDOW = 4;
+  /** Peers may be this many windows further ahead of the receiver, and must still have its next batches then. */
+  private static final int ROOT_WINDOW_COUNT = 2;
+  private static final int MAX_LEADING_SLOT_COUNT = 8;
 
   final Address address;
   final boolean isReplica;
@@ -18,7 +21,6 @@ final class StripeStream {
   /** Whether the source has confirmed that it accepts stripes. */
   boolean isOpen;
   boolean isLeader;
-  boolean awaitsPingAnswer;
   private long slotMask = Slots.ALL;
   private long creditBytes;
   private long bufferedBytes;
@@ -34,10 +36,6 @@ final class StripeStream {
 
   boolean hasCredit() {
     return creditBytes > 0;
-  }
-
-  boolean hasSlots(long mask) {
-    return (slotMask & mask) != 0;
   }
 
   /** Returns whether the source lacks credit because its batches wait for those of a slower source. */
@@ -66,12 +64,12 @@ final class StripeStream {
   /**
    * Refills the source's part of {@code totalWindowBytes}. Later batches may fill that part before the source is
    * assigned the batch that they wait for, so the source of {@code missingSlotMask} always gets some credit. The slots
-   * of {@code rootSlotMask} share a further window, which lets them run far ahead of the others.
+   * of {@code rootSlotMask} get more, which lets them run ahead of the others.
    */
   void grantCredit(long totalWindowBytes, long rootSlotMask, long missingSlotMask) {
-    windowBytes = totalWindowBytes * Long.bitCount(slotMask) / Slots.COUNT
-        + totalWindowBytes / 3 * Long.bitCount(slotMask & rootSlotMask) / Math.max(1, Long.bitCount(rootSlotMask));
-    windowBytes = Math.min(windowBytes, Limits.MAX_CREDIT_BYTES);
+    int rootSlotCount = Math.min(Long.bitCount(slotMask & rootSlotMask), MAX_LEADING_SLOT_COUNT);
+    windowBytes = Math.min(Limits.MAX_CREDIT_BYTES,
+        totalWindowBytes * (Long.bitCount(slotMask) + ROOT_WINDOW_COUNT * rootSlotCount) / Slots.COUNT);
     long stepBytes = Math.max(1, windowBytes / STEPS_PER_WINDOW);
     long grantedBytes = windowBytes - bufferedBytes - creditBytes;
     if ((slotMask & missingSlotMask) != 0 && creditBytes <= 0) {

@@ -129,10 +129,6 @@ final class StripedReader {
     updateStreams();
   }
 
-  long getBufferedBytes() {
-    return buffer.getSizeBytes();
-  }
-
   /** Continues after the listener has returned credit. */
   void resumeDelivery() {
     deliverRuns();
@@ -238,25 +234,15 @@ final class StripedReader {
 
   /** Any one of many peers is often late, and the others should not have to wait for it. */
   private long getMaxWindowBytes() {
-    return (peerShares.isEmpty() ? 2L : 5L) * context.options.getReadWindowBytes();
+    return (peerShares.isEmpty() ? 2L : 4L) * context.options.getReadWindowBytes();
   }
 
   private void measureSources() {
     if (!owner.hasCapacity()) {
       return;
     }
-    scheduler.onTick(receivedOffsets, history.getEndOffset(),
-        address -> Objects.requireNonNull(streams.get(address)).hasCredit(),
-        streams.values().stream().anyMatch(stream -> stream.hasSlots(rootSlotMask) && stream.isAhead()));
-    for (StripeStream stream : streams.values()) {
-      if (!stream.awaitsPingAnswer && scheduler.needsPing(stream.address)) {
-        stream.awaitsPingAnswer = true;
-        stream.exchange.sendPing(() -> {
-          stream.awaitsPingAnswer = false;
-          scheduler.recordPingAnswer(stream.address);
-        });
-      }
-    }
+    scheduler.onTick(receivedOffsets, history.getEndOffset(), visibleOffset,
+        address -> Objects.requireNonNull(streams.get(address)).hasCredit());
     updateStreams();
   }
 

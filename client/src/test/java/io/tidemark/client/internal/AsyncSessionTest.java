@@ -60,7 +60,7 @@ class AsyncSessionTest {
     List<Long> offsets = new ArrayList<>();
     IntStream.range(0, 12).forEach(unused -> appendRecord(900).thenAccept(offsets::add));
     List<Request> window = cluster.takeRequests(0);
-    assertThat(window).hasSize(Limits.SESSION_WINDOW_BATCHES);
+    assertThat(window).hasSize(Limits.FORMAT_2_SESSION_WINDOW_BATCHES);
 
     window.get(1).answer(new SessionResponse.Appended(51));
     assertThat(cluster.takeRequests(0)).isEmpty();
@@ -306,7 +306,7 @@ class AsyncSessionTest {
   private AsyncSession openSession() {
     CompletableFuture<AsyncSession> opened = client.openSession(LOCATION, "outbox", TIMEOUT);
     cluster.takeRequest(0)
-        .answer(new SessionResponse.SessionOpened(3, 40, MAX_RECORD_BYTES, SequenceRanges.EMPTY, 0, false));
+        .answer(new SessionResponse.SessionOpened(3, 40, MAX_RECORD_BYTES, SequenceRanges.EMPTY, 0, false, 0));
     return opened.join();
   }
 

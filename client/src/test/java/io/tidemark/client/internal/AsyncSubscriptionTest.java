@@ -182,8 +182,12 @@ class AsyncSubscriptionTest implements SubscriptionListener {
 
   @Test
   void staysOnAnIdleReplicaThatAnswersPings() {
-    subscribe(SubscriptionSpec.followFrom(0), 0, 0);
-    assertThat(cluster.takeRequests(60_000)).isEmpty();
+    Request subscription = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+
+    assertThat(cluster.takeRequests(60_000))
+        .noneMatch(request -> request.link() == subscription.link() && request.requestId() == subscription.requestId())
+        .extracting(Request::message).filteredOn(LogRequest.class::isInstance)
+        .containsOnly(new LogRequest.Subscribe(LOCATION.logId(), LogRequest.FROM_END, true, "", 0));
   }
 
   @Test

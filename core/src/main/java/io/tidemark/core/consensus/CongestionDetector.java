@@ -12,6 +12,11 @@ final class CongestionDetector {
   private static final long MAX_QUEUE_DELAY_NANOS = Duration.ofMillis(4).toNanos();
   /** A queue that drains within this time is a burst. */
   private static final long MAX_BURST_NANOS = Duration.ofMillis(20).toNanos();
+  /** The same on a link that has carried the present load. Its host is then more likely to have paused. */
+  private static final long MAX_PAUSE_NANOS = Duration.ofMillis(100).toNanos();
+  private static final long LOAD_SAMPLE_NANOS = Duration.ofMillis(250).toNanos();
+  /** The factor by which the load may exceed the last sample, and still count as carried. */
+  private static final double MAX_LOAD_INCREASE = 1.5;
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(500).toNanos();
   private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(32).toNanos();
   private static final int BACKOFF_FACTOR = 8;
@@ -34,9 +39,14 @@ final class CongestionDetector {
   private long backoffNanos;
   private long nextTrialNanos;
   private double linkBytesPerNano;
+  private long sampleStartNanos;
+  private long sampleStartBytes;
+  /** The rate of direct sends in the last sample that ended without a backlog, or 0 since the last congestion. */
+  private double carriedBytesPerNano;
 
   CongestionDetector(ConsensusContext context) {
     this.context = context;
+    sampleStartNanos = context.getNanoTime();
   }
 
   boolean isCongested() {
@@ -75,32 +85,61 @@ final class CongestionDetector {
     boolean wasBacklogged = backlogged;
     backlogged = !congested && unreceived.getSizeBytes() >= MIN_BACKLOG_BYTES
         && now - unreceived.getOldestSentNanos() > getTargetLatencyNanos();
+    if (!backlogged) {
+      sampleCarriedLoad(unreceived.getConfirmedBytes(), now);
+    }
     if (!backlogged || !wasBacklogged) {
       backlogStartNanos = now;
       deliveredBytes = 0;
       return;
     }
     deliveredBytes += confirmedBytes;
+    long ageNanos = now - unreceived.getOldestSentNanos();
+    if (ageNanos < MAX_PAUSE_NANOS
+        && unreceived.getSizeBytes() <= MAX_LOAD_INCREASE * carriedBytesPerNano * ageNanos) {
+      return;
+    }
     boolean hasTrialFailed = backoffNanos > 0 && backlogStartNanos - lastChangeNanos < 2 * MAX_BURST_NANOS;
-    boolean exceedsBurst = now - unreceived.getOldestSentNanos() > getTargetLatencyNanos() + MAX_BURST_NANOS;
+    boolean exceedsBurst = ageNanos > getTargetLatencyNanos() + MAX_BURST_NANOS;
     if (now - backlogStartNanos >= (hasTrialFailed || exceedsBurst ? MAX_BURST_NANOS / 4 : MAX_BURST_NANOS)) {
       linkBytesPerNano = (double) deliveredBytes / (now - backlogStartNanos);
       backoffNanos = Math.clamp(now - lastChangeNanos < TRIAL_NANOS ? backoffNanos * BACKOFF_FACTOR : 0,
           MIN_BACKOFF_NANOS, MAX_BACKOFF_NANOS);
-      // The jitter separates the followers' trials, so that a failed one delays no commit.
-      nextTrialNanos = now + backoffNanos + context.host().nextRandom(backoffNanos);
+      scheduleTrial(now);
       lastChangeNanos = now;
       congested = true;
       backlogged = false;
     }
   }
 
-  /** Ends the congestion if the load has fallen below the link's bandwidth, or it is time to measure that again. */
-  void checkRecovery(double appendBytesPerNano, long nowNanos) {
+  private void sampleCarriedLoad(long confirmedBytes, long nowNanos) {
+    if (congested || nowNanos - sampleStartNanos >= LOAD_SAMPLE_NANOS) {
+      carriedBytesPerNano =
+          congested ? 0 : (double) (confirmedBytes - sampleStartBytes) / (nowNanos - sampleStartNanos);
+      sampleStartNanos = nowNanos;
+      sampleStartBytes = confirmedBytes;
+    }
+  }
+
+  /**
+   * Ends the congestion if the load has fallen below the link's bandwidth, or it is time to measure that again.
+   *
+   * @param isRelayMissing postpones that trial, because it takes another relay out of use
+   */
+  void checkRecovery(double appendBytesPerNano, boolean isRelayMissing, long nowNanos) {
+    if (congested && isRelayMissing && nowNanos - nextTrialNanos >= 0
+        && nowNanos - lastChangeNanos < MAX_BACKOFF_NANOS) {
+      scheduleTrial(nowNanos);
+    }
     if (congested && nowNanos - lastChangeNanos >= MIN_BACKOFF_NANOS
         && (nowNanos - nextTrialNanos >= 0 || appendBytesPerNano <= MAX_UTILIZATION * linkBytesPerNano)) {
       congested = false;
       lastChangeNanos = nowNanos;
     }
+  }
+
+  /** The jitter separates the followers' trials, so that a failed one delays no commit. */
+  private void scheduleTrial(long nowNanos) {
+    nextTrialNanos = nowNanos + backoffNanos + context.host().nextRandom(backoffNanos);
   }
 }

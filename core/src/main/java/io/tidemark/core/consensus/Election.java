@@ -190,6 +190,10 @@ final class Election {
     if (granted && phase == Phase.PRE_VOTE && hasPrecedence(senderId, request)) {
       // Two candidates that both completed their rounds would split the vote, which costs an election timeout.
       phase = Phase.IDLE;
+    } else if (granted && phase == Phase.PRE_VOTE && mustInterruptRound(senderId)) {
+      // This replica's request reached the sender before its round began. The repetition precedes the grant.
+      timer.countRound();
+      listPeers().forEach(this::sendPreVoteRequest);
     }
     VoterTimelines.LogSummary summary = summarizeLog();
     context.outbox().send(senderId, new ConsensusMessage.PreVoteReply(envelope.senderNonce(), request.round(), granted,
@@ -288,6 +292,12 @@ final class Election {
     boolean isAhead = request.lastTerm() != last.term() || request.lastIndex() != last.index();
     return !transferring && preVoteTally.getVoters().contains(senderId)
         && (request.transfer() || isAhead || computeRank(senderId) < computeRank(config.nodeId()));
+  }
+
+  /** Later rounds interrupt nobody, because a candidate that reaches no majority would block one that does. */
+  private boolean mustInterruptRound(int senderId) {
+    return !transferring && timer.isInEarlyRound() && preVoteTally.getVoters().contains(senderId)
+        && computeRank(config.nodeId()) < computeRank(senderId);
   }
 
   private long computeRank(int nodeId) {

@@ -10,6 +10,8 @@ import java.util.Set;
  * rounds have random delays. See journal/decisions/126-failover-timeline.md.
  */
 final class ElectionTimer {
+  private static final int EARLY_ROUND_COUNT = 8;
+
   private enum State {
     /** The deadline is the election timeout of a known leader. */
     FOLLOWING,
@@ -87,6 +89,11 @@ final class ElectionTimer {
   void scheduleNextRound() {
     long intervalNanos = timeouts.getPreVoteIntervalNanos(preVoteCount);
     schedule(State.RETRYING, intervalNanos + host.nextRandom(intervalNanos));
+  }
+
+  /** Returns whether the voters may still be noticing the leader's loss, which they do up to 0.2 s apart. */
+  boolean isInEarlyRound() {
+    return preVoteCount <= EARLY_ROUND_COUNT;
   }
 
   void countRound() {

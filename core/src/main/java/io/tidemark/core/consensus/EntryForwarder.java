@@ -36,8 +36,13 @@ final class EntryForwarder {
     if (index > request.lastIndex() || log.isDeleted(index)) {
       return;
     }
+    boolean isCached = log.isCached(index);
     log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, index), request.lastIndex(), EntrySender.MAX_MESSAGE_BYTES,
         entries -> {
+          if (!isCached) {
+            // The leader paces these reads, and takes a delay for a slow route. Other reads make room for them.
+            context.host().paceCatchUp(Entry.sumSizes(entries), 0, () -> {});
+          }
           // The leader of a later term may have replaced the entries during the read.
           if (!entries.isEmpty() && log.getTerm() == envelope.term() && !context.guard().isRevoked()) {
             sendEntries(entries, envelope, request);

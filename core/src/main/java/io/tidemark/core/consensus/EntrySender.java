@@ -31,6 +31,9 @@ final class EntrySender {
   private final ReplicaLog log;
   private final Destination destination;
   private final ByteWindow unreceived = new ByteWindow();
+  /** The unsent entries of the last disk read. A run can be far smaller than an efficient read. */
+  private final EntryCache readAhead = new EntryCache();
+  private long lastReadIndex;
   private long nextIndex;
   /** Set by the destination, or after a failed read. */
   private boolean paused;
@@ -69,47 +72,57 @@ final class EntrySender {
 
   /** Sends what the window and the destination allow. */
   void sendEntries() {
-    while (isReady() && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
+    while (!paused && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
         && nextIndex <= destination.getLastSendableIndex()) {
       int maxBytes = destination.getNextRunBytes();
       if (maxBytes == 0) {
         return;
       }
-      if (log.isDeleted(nextIndex)) {
+      long lastIndex = destination.getLastSendableIndex();
+      if (readAhead.contains(nextIndex)) {
+        offerEntries(readAhead.getEntries(nextIndex, Math.min(lastIndex, lastReadIndex), maxBytes));
+      } else if (log.isCached(nextIndex)) {
+        log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, nextIndex), lastIndex, maxBytes, this::offerEntries);
+      } else if (reading) {
+        return;
+      } else if (log.isDeleted(nextIndex)) {
         readCheckpoint();
       } else {
-        readEntries(maxBytes);
+        readFromDisk(lastIndex);
       }
     }
   }
 
   void close() {
     closed = true;
+    readAhead.resetTo(nextIndex);
   }
 
-  private void readEntries(int maxBytes) {
+  private void offerEntries(List<Entry> entries) {
+    if (destination.offerEntries(entries)) {
+      nextIndex = entries.getLast().getIndex() + 1;
+      unreceived.addSpan(nextIndex - 1, Entry.sumSizes(entries), context.getNanoTime());
+      while (readAhead.getFirstIndex() < nextIndex && readAhead.contains(readAhead.getFirstIndex())) {
+        readAhead.removeFirst();
+      }
+    }
+  }
+
+  private void readFromDisk(long lastIndex) {
     long fromIndex = nextIndex;
-    boolean isCached = log.isCached(fromIndex);
+    long startNanos = context.getNanoTime();
     reading = true;
-    log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, fromIndex), destination.getLastSendableIndex(), maxBytes,
-        entries -> {
-          long sizeBytes = Entry.sumSizes(entries);
-          if (isCached) {
-            reading = false;
-          } else {
-            context.host().paceCatchUp(sizeBytes, this::finishRead);
-            context.host().requestDrain();
-          }
-          if (closed || fromIndex != nextIndex) {
-            return;
-          }
-          if (entries.isEmpty()) {
-            paused = true;
-          } else if (destination.offerEntries(entries)) {
-            nextIndex = entries.getLast().getIndex() + 1;
-            unreceived.addSpan(nextIndex - 1, sizeBytes, context.getNanoTime());
-          }
-        });
+    log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, fromIndex), lastIndex, MAX_MESSAGE_BYTES, entries -> {
+      context.host().paceCatchUp(Entry.sumSizes(entries), context.getNanoTime() - startNanos, this::finishRead);
+      context.host().requestDrain();
+      if (closed || fromIndex != nextIndex) {
+        return;
+      }
+      paused |= entries.isEmpty();
+      readAhead.resetTo(fromIndex);
+      entries.forEach(entry -> readAhead.addEntry(entry, context.getNanoTime()));
+      lastReadIndex = fromIndex + entries.size() - 1;
+    });
   }
 
   private void readCheckpoint() {

@@ -10,6 +10,7 @@ final class FollowerRoutes {
   private static final long MIN_RESEND_TIMEOUT_NANOS = Duration.ofMillis(4).toNanos();
   private static final int SMOOTHING_DIVISOR = 16;
   private static final long INITIAL_DIRECT_WINDOW_BYTES = 512 << 10;
+  private static final int CATCH_UP_AGE_DIVISOR = 200;
   private static final int RUNS_PER_CATCH_UP_WINDOW = 8;
   private static final long MIN_CATCH_UP_WINDOW_BYTES = (long) RUNS_PER_CATCH_UP_WINDOW * RoutePlanner.MIN_RUN_BYTES;
 
@@ -20,6 +21,7 @@ final class FollowerRoutes {
   private final Map<Integer, Route> routesByRelayId = new HashMap<>();
 
   private boolean relayed;
+  private boolean behind;
   private boolean reachable;
   private boolean resending;
   private long responsiveUntilNanos;
@@ -28,9 +30,13 @@ final class FollowerRoutes {
   /** The last entry that may be in transit without a {@link Route.Transmission}. */
   private long lastUntrackedIndex;
   private long lastRelayedIndex;
+  /** The size of this turn's runs, which get their routes at its end. */
+  private long unroutedBytes;
   /** The smoothed time from a message to its receipt and its mean deviation, as in RFC 6298; 0 without a sample. */
   private long latencyNanos;
   private long deviationNanos;
+  /** When the follower was last sent every entry. */
+  private long lastCurrentNanos;
   private long catchUpWindowBytes = MIN_CATCH_UP_WINDOW_BYTES;
 
   FollowerRoutes(ConsensusContext context, int nodeId, ByteWindow unreceived) {
@@ -39,6 +45,7 @@ final class FollowerRoutes {
     this.unreceived = unreceived;
     directLink = new CongestionDetector(context);
     responsiveUntilNanos = context.getNanoTime();
+    lastCurrentNanos = responsiveUntilNanos;
     restartAfter(context.log().getTail().getIndex());
   }
 
@@ -111,6 +118,23 @@ final class FollowerRoutes {
     lastRelayedIndex = 0;
   }
 
+  void startTurn(boolean isBehind, long nowNanos) {
+    behind = isBehind;
+    unroutedBytes = 0;
+    if (!isBehind) {
+      lastCurrentNanos = nowNanos;
+    }
+  }
+
+  /** Returns whether the follower was behind at the start of this turn. */
+  boolean wasBehind() {
+    return behind;
+  }
+
+  void addUnroutedBytes(long sizeBytes) {
+    unroutedBytes += sizeBytes;
+  }
+
   void recordUntrackedSend(long lastIndex) {
     lastUntrackedIndex = lastIndex;
   }
@@ -158,8 +182,12 @@ final class FollowerRoutes {
    * queues short, but always allows more than the append rate, or the catch-up would never end.
    */
   int getCatchUpRunBytes(double appendBytesPerNano) {
-    long windowBytes = Math.max(catchUpWindowBytes, (long) (2 * appendBytesPerNano * latencyNanos));
-    return sumPendingBytes() < windowBytes
+    // The window's own queue raises the latency, so the latency counts in full only in a catch-up that takes long.
+    long maxLatencyNanos =
+        2 * directLink.getTargetLatencyNanos() + (context.getNanoTime() - lastCurrentNanos) / CATCH_UP_AGE_DIVISOR;
+    long windowBytes =
+        Math.max(catchUpWindowBytes, (long) (2 * appendBytesPerNano * Math.min(latencyNanos, maxLatencyNanos)));
+    return sumPendingBytes() + unroutedBytes < windowBytes
         ? (int) Math.min(windowBytes / RUNS_PER_CATCH_UP_WINDOW, EntrySender.MAX_MESSAGE_BYTES) : 0;
   }
 

@@ -31,6 +31,10 @@ final class HeartbeatRounds {
     return round;
   }
 
+  long getConfirmedRound() {
+    return confirmedRound;
+  }
+
   long getNextRoundNanos() {
     return nextRoundNanos;
   }

@@ -234,6 +234,7 @@ public final class Leader {
       rounds.requestRound();
       replicators.put(senderId, replicator);
     }
+    boolean wasActive = replicator.isActive();
     activationEntries.appendTrustDecision(envelope);
     replicator.onReply(envelope);
     switch (message) {
@@ -250,7 +251,25 @@ public final class Leader {
         && (!replicator.isActive() || !context.activations().isRecorded(senderId, envelope))) {
       replicator.setRejoinIndex(activationEntries.appendRejoin(senderId, envelope));
     }
-    context.host().requestDrain();
+    if (!context.host().isCoalescing() || !wasActive || !(message instanceof ConsensusMessage.Progress)
+        || hasWorkAfterReport(replicator)) {
+      context.host().requestDrain();
+    }
+  }
+
+  /** Of the reports of one entry, usually only the one that completes the majority leaves anything to do. */
+  private boolean hasWorkAfterReport(Replicator replicator) {
+    return !replicator.hasSentEverything() || planner.isRelaying() || transfer.isInProgress()
+        || membershipChange.isInProgress() || findQuorumDurableIndex() > log.getCommittedPrefix().index()
+        || (!rounds.isSettled() && findQuorumRound() > rounds.getConfirmedRound());
+  }
+
+  private long findQuorumDurableIndex() {
+    return Quorums.findReachedValue(log.getMembership(), voter -> getCountedDurable(voter).index());
+  }
+
+  private long findQuorumRound() {
+    return Quorums.findReachedValue(log.getMembership(), this::getCountedRound);
   }
 
   void onFrameProgress(int nodeId, long frameAgeNanos) {
@@ -263,7 +282,7 @@ public final class Leader {
 
   /** Commits what a quorum of active voters has flushed. The leader's own disk can be among them, but need not. */
   void advanceCommit() {
-    long index = Quorums.findReachedValue(log.getMembership(), voter -> getCountedDurable(voter).index());
+    long index = findQuorumDurableIndex();
     if (index <= log.getCommittedPrefix().index()) {
       return;
     }
@@ -289,7 +308,9 @@ public final class Leader {
     }
     planner.finishTurn();
     sendAnnouncements();
-    rounds.confirmRound(Quorums.findReachedValue(log.getMembership(), this::getCountedRound));
+    if (!rounds.isSettled()) {
+      rounds.confirmRound(findQuorumRound());
+    }
     rounds.answerReadRequests(termStartIndex);
     transfer.continueTransfer();
   }

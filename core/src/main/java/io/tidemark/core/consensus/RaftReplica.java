@@ -324,8 +324,13 @@ public final class RaftReplica {
           context.outbox().send(senderId, new ConsensusMessage.StaleTerm());
       case ConsensusMessage.EntryStream message ->
           readReplicaStreams.onMessage(senderId, message, entries, leader != null);
-      case ConsensusMessage.ToLeader message when currentTerm && leader != null ->
-          Objects.requireNonNull(leader).onMessage(senderId, envelope, message);
+      case ConsensusMessage.ToLeader message when currentTerm && leader != null -> {
+        Objects.requireNonNull(leader).onMessage(senderId, envelope, message);
+        if (!sleep.isAnnounced()) {
+          // The leader has requested a turn if it needs one, and its timer runs.
+          return;
+        }
+      }
       default -> {
         // The message belongs to an earlier term or role.
       }

@@ -44,7 +44,7 @@ public interface ReplicaHost {
   boolean hasReaders();
 
   /** Reports a disk read for a follower. {@code onResume} runs in a later task, once the next one may start. */
-  void paceCatchUp(long readBytes, Runnable onResume);
+  void paceCatchUp(long readBytes, long readNanos, Runnable onResume);
 
   /** Returns whether the node has no room yet for committed records that end at {@code endBytePosition}. */
   default boolean mustDelayCatchUp(long endBytePosition) {

@@ -120,6 +120,12 @@ final class Replicator implements EntrySender.Destination {
     return commitNoticeOptional && log.getWatermarks().getCommit().getIndex() > sentCommitIndex;
   }
 
+  /** Returns whether the follower has been sent every entry, and the commit point unless that can wait. */
+  boolean hasSentEverything() {
+    return !probing && sender.getNextIndex() > log.getTail().getIndex()
+        && (commitNoticeOptional || log.getWatermarks().getCommit().getIndex() <= sentCommitIndex);
+  }
+
   /** A delayed message of an earlier run must not get an entry, which would supersede the present run. */
   boolean mayAppendRejoinEntry() {
     return rejoinIndex == 0 && readRound >= requiredRound;

@@ -27,6 +27,9 @@ final class RoutePlanner {
    */
   private static final long MAX_QUORUM_UNRECEIVED_BYTES = EntrySender.MAX_UNRECEIVED_BYTES * 3L / 4;
 
+  /** A catch-up takes from the leader mainly what the followers cannot send, since new entries need its bandwidth. */
+  private static final int DIRECT_CATCH_UP_COST_FACTOR = 4;
+
   /** Consecutive entries, and the followers that have yet to be sent them. */
   private record Run(List<Entry> entries, List<FollowerRoutes> targets) {
     long getFirstIndex() {
@@ -46,6 +49,8 @@ final class RoutePlanner {
   private final List<Run> unsentRuns = new ArrayList<>();
   /** Whether any follower's messages may be reordered in this turn. */
   private boolean relaying;
+  /** Whether a follower that is not behind is relayed. A catch-up then begins with relays too. */
+  private boolean hasSlowLinks;
   private boolean closed;
   /** The last entry that could be sent before this turn. A follower that was not sent it is behind. */
   private long previousSendableIndex;
@@ -54,6 +59,7 @@ final class RoutePlanner {
   private int firstCandidatePosition;
   private long sampleStartNanos;
   private long sampleStartPosition;
+  private long sampleCommittedIndex;
   private double appendBytesPerNano;
 
   RoutePlanner(ConsensusContext context) {
@@ -72,6 +78,10 @@ final class RoutePlanner {
   void removeFollower(FollowerRoutes follower) {
     followers.remove(follower);
     followers.forEach(other -> other.removeRoute(follower.getNodeId()));
+  }
+
+  boolean isRelaying() {
+    return relaying;
   }
 
   /** Returns the size up to which new entries share a message. */
@@ -102,11 +112,19 @@ final class RoutePlanner {
     boolean mayRelay =
         mode != RelayMode.OFF && followers.size() > 1 && context.host().getClusterFormat() >= FormatVersion.V3;
     relaying = false;
+    hasSlowLinks = false;
+    boolean isRelayMissing = false;
+    for (FollowerRoutes follower : followers) {
+      follower.startTurn(isBehind(follower), now);
+      hasSlowLinks |= follower.isRelayed() && !isBehind(follower);
+      isRelayMissing |= isBehind(follower) || !follower.isResponsive(now);
+    }
     for (FollowerRoutes follower : followers) {
       if (!isBehind(follower)) {
-        follower.getDirectLink().checkRecovery(appendBytesPerNano, now);
+        follower.getDirectLink().checkRecovery(appendBytesPerNano, isRelayMissing, now);
       }
-      follower.setRelayed(mayRelay && (mode != RelayMode.AUTO || follower.getDirectLink().isCongested()));
+      follower.setRelayed(mayRelay && (mode != RelayMode.AUTO || follower.getDirectLink().isCongested()
+          || (hasSlowLinks && isBehind(follower))));
       relaying |= follower.mayReorder() && (follower.isResponsive(now) || !isBehind(follower));
     }
     sendableIndex = relaying ? findSendableIndex() : log.getTail().getIndex();
@@ -123,6 +141,7 @@ final class RoutePlanner {
       sendDirectly(follower, entries);
       return;
     }
+    follower.addUnroutedBytes(Entry.sumSizes(entries));
     int position = unsentRuns.size();
     for (; position > 0 && unsentRuns.get(position - 1).getFirstIndex() >= firstIndex; position--) {
       Run run = unsentRuns.get(position - 1);
@@ -192,8 +211,14 @@ final class RoutePlanner {
 
   private void sampleAppendRate(long now) {
     if (now - sampleStartNanos >= RATE_SAMPLE_NANOS) {
-      appendBytesPerNano = (double) (log.getTail().bytePosition() - sampleStartPosition) / (now - sampleStartNanos) / 4
-          + appendBytesPerNano * 3 / 4;
+      // While commits wait for stalled disks, the load has not fallen: it is collecting in the producers.
+      long committedIndex = log.getCommittedPrefix().index();
+      if (committedIndex > sampleCommittedIndex || committedIndex == log.getTail().getIndex()) {
+        appendBytesPerNano =
+            (double) (log.getTail().bytePosition() - sampleStartPosition) / (now - sampleStartNanos) / 4
+                + appendBytesPerNano * 3 / 4;
+      }
+      sampleCommittedIndex = committedIndex;
       sampleStartNanos = now;
       sampleStartPosition = log.getTail().bytePosition();
     }
@@ -279,7 +304,7 @@ final class RoutePlanner {
         EntrySender.MAX_MESSAGE_BYTES, entries -> {
           target.setResending(false);
           if (!closed && !entries.isEmpty() && followers.contains(target)) {
-            transmitRun(entries, target.mayReorder() ? chooseRelay(List.of(target)) : target, List.of(target));
+            transmitRun(entries, target.mayReorder() ? chooseRelay(List.of(target), entries) : target, List.of(target));
           }
         });
   }
@@ -288,7 +313,7 @@ final class RoutePlanner {
     List<FollowerRoutes> relayedTargets = new ArrayList<>(run.targets());
     relayedTargets.removeIf(target -> !target.isRelayed() || !followers.contains(target));
     while (!relayedTargets.isEmpty()) {
-      FollowerRoutes relay = chooseRelay(relayedTargets);
+      FollowerRoutes relay = chooseRelay(relayedTargets, run.entries());
       List<FollowerRoutes> receivers = new ArrayList<>(run.targets());
       receivers.removeIf(target -> !target.equals(relay) && !(target.isRelayed() && canServe(relay, target)));
       transmitRun(run.entries(), relay, receivers);
@@ -306,19 +331,33 @@ final class RoutePlanner {
   }
 
   /** Returns the relay with the lowest cost that can serve one of {@code targets}. Equal ones take turns. */
-  private FollowerRoutes chooseRelay(List<FollowerRoutes> targets) {
+  private FollowerRoutes chooseRelay(List<FollowerRoutes> targets, List<Entry> entries) {
     FollowerRoutes best = targets.getFirst();
+    long lastIndex = entries.getLast().getIndex();
+    // A catch-up must not load the links from the leader to the followers that commit.
+    boolean isCatchUp = targets.stream().allMatch(FollowerRoutes::wasBehind);
+    if (isCatchUp && !log.isCached(lastIndex) && isDirectRouteIdle(best)) {
+      return best;
+    }
     double lowestCost = Double.POSITIVE_INFINITY;
     for (int turn = 0; turn < followers.size(); turn++) {
       FollowerRoutes relay = followers.get((firstCandidatePosition + turn) % followers.size());
-      double cost = computeCost(relay, targets);
-      if (cost < lowestCost) {
+      boolean usesLeaderBandwidth = isCatchUp && hasSlowLinks && targets.contains(relay);
+      double cost = computeCost(relay, targets) * (usesLeaderBandwidth ? DIRECT_CATCH_UP_COST_FACTOR : 1);
+      if (cost < lowestCost && (!isCatchUp || targets.contains(relay) || relay.hasReceived(lastIndex))) {
         best = relay;
         lowestCost = cost;
       }
     }
     firstCandidatePosition = followers.indexOf(best) + 1;
     return best;
+  }
+
+  /** Returns whether the leader's links have spare bandwidth, so that no relay need read the entries a second time. */
+  private boolean isDirectRouteIdle(FollowerRoutes target) {
+    Route route = target.getRoute(target.getNodeId());
+    return !hasSlowLinks && route.isUsable()
+        && !route.isStalled(context.getNanoTime(), target.getDirectLink().getTargetLatencyNanos());
   }
 
   /**

@@ -52,6 +52,11 @@ public final class SleepController {
     return clock.isAsleep();
   }
 
+  /** Returns whether this leader's followers are told that it sleeps, as it does again once they are current. */
+  boolean isAnnounced() {
+    return !announcedNodeIds.isEmpty();
+  }
+
   /** Reports that a watched peer has gone down, or else that one is up or the watched peers have changed. */
   public void onPeersChanged(boolean isLoss) {
     peerLost |= isLoss;

@@ -123,7 +123,10 @@ public final class Replica {
       Sequencer.refuse(proposal, createNotLeaderFailure());
     } else {
       current.addProposal(proposal);
-      host.requestDrain();
+      // While a round is uncommitted, its commit causes the turn.
+      if (!host.isCoalescing() || current.isRoundDue(true)) {
+        host.requestDrain();
+      }
     }
   }
 

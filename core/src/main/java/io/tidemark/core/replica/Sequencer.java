@@ -103,14 +103,17 @@ final class Sequencer {
     }
   }
 
+  /** Returns whether the queued proposals need not wait for the commit of an earlier round. */
+  boolean isRoundDue(boolean isCoalescing) {
+    int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT;
+    // A round of this size starts without waiting, so that a long round trip does not limit throughput.
+    return window.getRoundCount() < maxRounds || queue.getQueuedBytes() >= leader.getMaxMessageBytes() / 2;
+  }
+
   /** Appends the queued proposals, if it is time for a round. */
   void appendQueuedProposals(boolean isCoalescing, int clusterFormat) {
     conditions.updateKeyTable();
-    int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT;
-    // A round of this size starts without waiting, so that a long round trip does not limit throughput.
-    int fullRoundBytes = leader.getMaxMessageBytes() / 2;
-    if (queue.isEmpty() || !leader.isReady()
-        || (window.getRoundCount() >= maxRounds && queue.getQueuedBytes() < fullRoundBytes)) {
+    if (queue.isEmpty() || !leader.isReady() || !isRoundDue(isCoalescing)) {
       return;
     }
     if (speculativeSessions == null) {

@@ -35,7 +35,7 @@ record DecisionWriter(RetentionData data, EntryHeader entry, String actor) {
     }
     Stream<String> kinds = limits.stream().filter(FloorLimit::isSnapshot).map(FloorLimit::name);
     List<SnapshotInfo> snapshots = Stream.concat(Stream.of(SnapshotCatalog.POSITION_KIND), kinds)
-        .flatMap(kind -> data.snapshots.findNewest(kind).stream()).distinct().limit(MAX_EVIDENCE_COUNT).toList();
+        .flatMap(kind -> data.findCoveringSnapshot(kind).stream()).distinct().limit(MAX_EVIDENCE_COUNT).toList();
     long decisionId = data.decisions.getNextDecisionId();
     data.decisions.addDecision(DecisionChain.addHash(new Decision(decisionId, type, entry.timeMillis(), actor, subject,
         reason, previousFloorOffset, data.floorOffset, freedBytes, Collections.unmodifiableMap(checkpoints), snapshots,

@@ -363,6 +363,12 @@ final class RetentionData {
     return consumer == null ? "" : consumer.owner();
   }
 
+  /** Returns the snapshot that limits the floor for {@code kind}, which is empty for the one that every cut needs. */
+  Optional<SnapshotInfo> findCoveringSnapshot(String kind) {
+    return kind.isEmpty() && formatVersion >= FormatVersion.V3 ? snapshots.findNewestOfAllKeys()
+        : snapshots.findNewest(kind);
+  }
+
   private Stream<FloorLimit> streamLimits(Predicate<ConsumerRecord> isExcluded) {
     Stream.Builder<FloorLimit> limits = Stream.builder();
     Set<String> kinds = new TreeSet<>(budget.settings().snapshotKinds());
@@ -380,7 +386,7 @@ final class RetentionData {
       }
     }
     for (String kind : kinds) {
-      Optional<SnapshotInfo> newest = snapshots.findNewest(kind);
+      Optional<SnapshotInfo> newest = findCoveringSnapshot(kind);
       limits.add(new FloorLimit(RetentionExplanation.Type.SNAPSHOT, kind,
           newest.map(SnapshotInfo::offset).orElse(floorOffset), newest.isPresent()));
     }

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -22,6 +24,9 @@ public final class SnapshotCatalog {
   /** The kind of the snapshots that the log publishes itself under {@code snapshot-policy=position}. */
   static final String POSITION_KIND = "position";
 
+  private static final Pattern SHARD_KIND = Pattern.compile("(?<kind>.*)\\.(?<index>\\d{1,4})-of-(?<count>\\d{1,4})");
+  /** The suffixes are those that {@link io.tidemark.protocol.model.RecordFilter} adds to a kind. */
+  private static final Pattern FILTERED_KIND = Pattern.compile(".*\\.[0-9a-f]{16}(\\.\\d+-of-\\d+)?");
   private static final Comparator<SnapshotInfo> ORDER = Comparator.comparingLong(SnapshotInfo::offset)
       .thenComparingLong(SnapshotInfo::snapshotId);
 
@@ -70,15 +75,46 @@ public final class SnapshotCatalog {
     return snapshots.reversed().stream().filter(snapshot -> kind.isEmpty() || snapshot.kind().equals(kind)).findFirst();
   }
 
-  /** Returns what a reader restores from: its own kind, else what needs no particular kind of reader, else any. */
+  /** Returns the newest snapshot that covers all keys: alone, or with snapshots of the other shards that are as new. */
+  Optional<SnapshotInfo> findNewestOfAllKeys() {
+    Map<String, Set<String>> indexesByFamily = new HashMap<>();
+    for (SnapshotInfo snapshot : snapshots.reversed()) {
+      if (FILTERED_KIND.matcher(snapshot.kind()).matches()) {
+        continue;
+      }
+      Matcher shard = SHARD_KIND.matcher(snapshot.kind());
+      if (!shard.matches()) {
+        return Optional.of(snapshot);
+      }
+      Set<String> indexes =
+          indexesByFamily.computeIfAbsent(shard.group("kind") + "/" + shard.group("count"), _ -> new HashSet<>());
+      indexes.add(shard.group("index"));
+      if (indexes.size() >= Integer.parseInt(shard.group("count"))) {
+        return Optional.of(snapshot);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Returns what a reader restores from: its own kind, else what needs no particular kind of reader, else any of all
+   * records.
+   */
   Optional<SnapshotInfo> findRestorable(String kind) {
     return findRestorable(kind, _ -> true);
   }
 
   /** Like {@link #findRestorable(String)}, among the newest snapshots of each kind that {@code isEligible} accepts. */
   Optional<SnapshotInfo> findRestorable(String kind, Predicate<SnapshotInfo> isEligible) {
-    return Stream.of(kind.isEmpty() ? POSITION_KIND : kind, POSITION_KIND, SnapshotInfo.DEFAULT_KIND, "")
-        .flatMap(candidate -> findNewest(candidate).stream()).filter(isEligible).findFirst();
+    Stream<SnapshotInfo> preferred =
+        Stream.of(kind.isEmpty() ? POSITION_KIND : kind, POSITION_KIND, SnapshotInfo.DEFAULT_KIND)
+            .flatMap(candidate -> findNewest(candidate).stream());
+    Stream<SnapshotInfo> other = snapshots.reversed().stream().filter(SnapshotCatalog::coversAllRecords).limit(1);
+    return Stream.concat(preferred, other).filter(isEligible).findFirst();
+  }
+
+  private static boolean coversAllRecords(SnapshotInfo snapshot) {
+    return !SHARD_KIND.matcher(snapshot.kind()).matches() && !FILTERED_KIND.matcher(snapshot.kind()).matches();
   }
 
   boolean hasSnapshotAt(long offset) {

@@ -25,15 +25,17 @@ final class Session {
    * @param baseOffsets a ring indexed by sequence
    * @param deleted whether the name was deleted since, so that the session only answers its last holder
    * @param refusals those of the batches in {@code baseOffsets}
+   * @param windowBatches the size of the ring, or 0 for {@link Limits#FORMAT_2_SESSION_WINDOW_BATCHES}
    */
   record Image(long sessionId, long token, String name, boolean fenced, long nextSequence, long lastNumber,
       long lastUseOffset, List<Long> baseOffsets, SequenceRanges numbers, String owner, boolean deleted,
-      List<BatchRefusals> refusals) {}
+      List<BatchRefusals> refusals, int windowBatches) {}
 
   private final long sessionId;
   private final long token;
   private final String name;
-  private final long[] baseOffsets = new long[Limits.SESSION_WINDOW_BATCHES];
+  private final long[] baseOffsets;
+  private final int windowBatches;
   private final String owner;
   private boolean fenced;
   private boolean deleted;
@@ -60,6 +62,8 @@ final class Session {
     lastUseOffset = image.lastUseOffset();
     numbers = image.numbers();
     refusals = image.refusals();
+    windowBatches = image.windowBatches();
+    baseOffsets = new long[Math.max(windowBatches, Limits.FORMAT_2_SESSION_WINDOW_BATCHES)];
     for (int slot = 0; slot < image.baseOffsets().size(); slot++) {
       baseOffsets[slot] = image.baseOffsets().get(slot);
     }
@@ -67,7 +71,8 @@ final class Session {
 
   Image toImage() {
     return new Image(sessionId, token, name, fenced, nextSequence, lastNumber, lastUseOffset,
-        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted, refusals);
+        Arrays.stream(baseOffsets).limit(nextSequence).boxed().toList(), numbers, owner, deleted, refusals,
+        windowBatches);
   }
 
   /** {@code archivedOffset} is 0 if nothing is archived. */
@@ -88,6 +93,10 @@ final class Session {
 
   long getSessionId() {
     return sessionId;
+  }
+
+  int getWindowBatches() {
+    return windowBatches;
   }
 
   long getToken() {

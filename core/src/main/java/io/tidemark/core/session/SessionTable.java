@@ -3,6 +3,7 @@ package io.tidemark.core.session;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Failure;
@@ -15,18 +16,19 @@ import io.tidemark.protocol.model.SessionInfo;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordDigests;
 import java.nio.charset.StandardCharsets;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +50,10 @@ public final class SessionTable {
   private final Map<Long, Session> sessionsById = new LinkedHashMap<>();
   private final Map<Long, Session> sessionsByToken = new HashMap<>();
   private final NavigableMap<String, Session> sessionsByName = new TreeMap<>();
+  /** With {@link #replacedSessions}, the sessions that are not in {@link #sessionsByName}. Only these can expire. */
+  private final Set<Session> anonymousSessions = new LinkedHashSet<>();
+  /** Includes the sessions of deleted names. */
+  private final Set<Session> replacedSessions = new LinkedHashSet<>();
   private final ProducerTable producers = new ProducerTable();
 
   public static SessionTable decode(byte[] encoded) {
@@ -196,15 +202,20 @@ public final class SessionTable {
       session = new Session(
           new Session.Image(entry.index(), token, name, false, 0, lastNumber, entry.firstOffset(), List.of(),
               previous == null ? SequenceRanges.EMPTY : previous.takeNumbers(),
-              formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false, List.of()));
+              formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false, List.of(),
+              formatVersion >= FormatVersion.V3 ? Limits.SESSION_WINDOW_BATCHES : 0));
       addSession(session);
       // From format 2 on, replaced and anonymous sessions have a limit each, so neither kind displaces the other.
-      expireSessions(
-          other -> isExpirable(other)
-              && (formatVersion < FormatVersion.V2 || other.getName().isEmpty() == name.isEmpty()));
+      if (formatVersion < FormatVersion.V2) {
+        expireSession(Stream.concat(anonymousSessions.stream(), replacedSessions.stream()),
+            anonymousSessions.size() + replacedSessions.size());
+      } else {
+        Set<Session> candidates = name.isEmpty() ? anonymousSessions : replacedSessions;
+        expireSession(candidates.stream(), candidates.size());
+      }
     }
     return new SessionResponse.SessionOpened(session.getSessionId(), session.getLastNumber(), maxRecordBytes,
-        getNumbers(name), session.getToken(), formatVersion >= FormatVersion.V2);
+        getNumbers(name), session.getToken(), formatVersion >= FormatVersion.V2, session.getWindowBatches());
   }
 
   private Response closeSession(long sessionId) {
@@ -229,53 +240,61 @@ public final class SessionTable {
     }
     var response = new Response.SessionDeleted(session.toInfo(0), 0);
     sessionsByName.remove(command.name());
-    // Replaced sessions are marked too, because decode() takes the last unmarked session of a name as its current one.
-    sessionsById.values().stream().filter(other -> other.getName().equals(command.name()))
-        .forEach(Session::markDeleted);
     // The session itself is the likeliest to have a running holder, however long ago that last appended.
-    expireSessions(other -> isExpirable(other) && !other.getName().isEmpty() && !other.equals(session));
+    expireSession(replacedSessions.stream(), replacedSessions.size());
+    replacedSessions.add(session);
+    // Replaced sessions are marked too, because decode() takes the last unmarked session of a name as its current one.
+    findReplacedSessions(command.name()).forEach(Session::markDeleted);
     return response;
   }
 
-  private void expireSessions(Predicate<Session> isCandidate) {
-    if (sessionsById.size() - sessionsByName.size() > MAX_EXPIRABLE_SESSIONS) {
-      List<Session> candidates = sessionsById.values().stream().filter(isCandidate).toList();
-      if (candidates.size() > MAX_EXPIRABLE_SESSIONS) {
-        removeSession(Collections.min(candidates,
-            Comparator.comparingLong(Session::getLastUseOffset).thenComparingLong(Session::getSessionId)));
-      }
+  private void expireSession(Stream<Session> candidates, int candidateCount) {
+    if (candidateCount > MAX_EXPIRABLE_SESSIONS) {
+      candidates.min(Comparator.comparingLong(Session::getLastUseOffset).thenComparingLong(Session::getSessionId))
+          .ifPresent(this::removeSession);
     }
+  }
+
+  private List<Session> findReplacedSessions(String name) {
+    return replacedSessions.stream().filter(session -> session.getName().equals(name)).toList();
   }
 
   /** Forgets the oldest name that is closed and has no number. Opening it later has the same result as before. */
   private boolean removeUnusedName() {
     Optional<Session> unused = sessionsById.values().stream()
         .filter(
-            session -> !isExpirable(session) && session.isFenced() && session.getLastNumber() == LogRequest.NO_NUMBER)
+            session -> session.isFenced() && session.getLastNumber() == LogRequest.NO_NUMBER && !isExpirable(session))
         .findFirst();
     unused.ifPresent(session -> {
       // Its replaced sessions are removed too, because decode() takes the last session of a name as its current one.
-      sessionsById.values().stream().filter(other -> other.getName().equals(session.getName())).toList()
-          .forEach(this::removeSession);
+      findReplacedSessions(session.getName()).forEach(this::removeSession);
+      removeSession(session);
       sessionsByName.remove(session.getName());
     });
     return unused.isPresent();
   }
 
   private boolean isExpirable(Session session) {
-    return !session.equals(sessionsByName.get(session.getName()));
+    return session.getName().isEmpty() || replacedSessions.contains(session);
   }
 
   private void addSession(Session session) {
     sessionsById.put(session.getSessionId(), session);
     sessionsByToken.put(session.getToken(), session);
-    if (!session.getName().isEmpty() && !session.isDeleted()) {
-      sessionsByName.put(session.getName(), session);
+    if (session.getName().isEmpty()) {
+      anonymousSessions.add(session);
+    } else {
+      Session replaced = session.isDeleted() ? session : sessionsByName.put(session.getName(), session);
+      if (replaced != null) {
+        replacedSessions.add(replaced);
+      }
     }
   }
 
   private void removeSession(Session session) {
     sessionsById.remove(session.getSessionId());
     sessionsByToken.remove(session.getToken());
+    anonymousSessions.remove(session);
+    replacedSessions.remove(session);
   }
 }

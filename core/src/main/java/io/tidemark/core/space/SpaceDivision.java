@@ -146,6 +146,11 @@ public final class SpaceDivision {
     return Math.min(budgetBytes, maxBytes > 0 ? maxBytes : Math.max(Budget.MIN_BYTES, addHeadroom(pinnedBytes)));
   }
 
+  /** Returns whether a sharing log's budget covers its demand, even after its next appends. */
+  public static boolean hasAmpleRoom(long budgetBytes, long usedBytes, long appendBytesPerSecond) {
+    return (usedBytes + (double) appendBytesPerSecond * LOOKAHEAD_SECONDS) * DEMAND_FACTOR <= budgetBytes;
+  }
+
   /** Returns the part of a disk that budgets may take. The rest is for the metadata log, indexes and checkpoints. */
   public static long computeUsableBytes(long diskBytes) {
     return Math.clamp(diskBytes - diskBytes / 32 - (4 << 20), 0, Budget.MAX_BYTES);

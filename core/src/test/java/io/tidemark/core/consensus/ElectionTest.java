@@ -51,6 +51,18 @@ class ElectionTest extends ReplicaFixture {
     assertThat(receiveMessage(3, 2, createPreVoteGrant(false))).isEmpty();
   }
 
+  /** Node 1 has precedence in this log. Its repeated request ends the round of node 3 before that counts the grant. */
+  @Test
+  void interruptsTheRoundOfALaterCandidateOnlyDuringItsOwnEarlyRounds() {
+    var request = new ConsensusMessage.PreVoteRequest(1, 2, 2, false);
+    advanceToDeadline();
+    for (int round = 1; round <= 8; round++) {
+      assertThat(receiveMessage(3, 2, request))
+          .containsExactly("to 2,3,4,5: term=2 pre-vote? last=2@2", "to 3: term=2 pre-vote granted");
+    }
+    assertThat(receiveMessage(3, 2, request)).containsExactly("to 3: term=2 pre-vote granted");
+  }
+
   @Test
   void winsOnlyOnceItsOwnVoteIsDurable() {
     startCampaign();

@@ -7,6 +7,7 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.LogPosition;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** The replica leads term 2. Its log has two entries of term 1, and the first entry of term 2. */
@@ -43,6 +44,25 @@ class LeaderTest extends ReplicaFixture {
     assertThat(reportDurable(2, 4)).isEmpty();
     assertThat(reportDurable(3, 4)).isEmpty();
     assertThat(reportDurable(4, 4)).containsExactly("apply 4", "to 2,3,4,5: term=2 commit=4");
+  }
+
+  @Test
+  void requestsATurnOnlyForTheReportThatCommitsWhileItCoalesces() {
+    commitTermStart();
+    host.coalescing = true;
+    appendEntry(0);
+    completeFlush();
+
+    List<Boolean> requests = Stream.of(2, 3, 4, 5).map(nodeId -> {
+      raft.onMessage(nodeId,
+          createActiveEnvelope(nodeId, 2, new ConsensusMessage.Progress(4, createPosition(4, 2), 1, true)), List.of());
+      boolean isRequested = host.takeDrainRequest();
+      drainReplica();
+      return isRequested;
+    }).toList();
+
+    assertThat(requests).containsExactly(false, true, false, false);
+    assertThat(raft.getWatermarks().getVisible().getIndex()).isEqualTo(4);
   }
 
   @Test

@@ -39,6 +39,8 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
   private final FakeFailureDetector failureDetector = new FakeFailureDetector();
   private boolean permitsCampaign = true;
   private long nanoTime;
+  boolean coalescing;
+
   private boolean isDrainRequested;
   private RelayMode relayMode = RelayMode.AUTO;
   private boolean holdsSnapshots = true;
@@ -164,7 +166,7 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
 
   @Override
   public boolean isCoalescing() {
-    return false;
+    return coalescing;
   }
 
   @Override
@@ -173,7 +175,7 @@ final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMark
   }
 
   @Override
-  public void paceCatchUp(long readBytes, Runnable onResume) {
+  public void paceCatchUp(long readBytes, long readNanos, Runnable onResume) {
     onResume.run();
   }
 

@@ -36,6 +36,28 @@ class RoutePlannerTest extends ReplicaFixture {
   }
 
   @Test
+  void sendsTheFirstRunDirectlyBecauseNoFollowerHasReported() {
+    host.setRelayMode(RelayMode.ROTATE);
+    followWithEntries(1, 1);
+    becomeLeader();
+
+    assertThat(appendEntry(0)).endsWith("to 2: term=2 routed sequence=5 entries=[4]",
+        "to 3: term=2 routed sequence=6 entries=[4]", "to 4: term=2 routed sequence=7 entries=[4]",
+        "to 5: term=2 routed sequence=8 entries=[4]");
+  }
+
+  @Test
+  void resendsDirectlyIfNoOtherFollowerCanRelay() {
+    startLeader(RelayMode.ROTATE);
+    FOLLOWER_IDS.forEach(_ -> appendEntry(0));
+    receiveMessage(2, 2, new ConsensusMessage.RelayReceipt(Map.of(2, 5L), 4, 0));
+
+    assertThat(advanceTime(Duration.ofMillis(7))).isEmpty();
+    assertThat(advanceTime(Duration.ofMillis(1))).containsExactly("to 2: term=2 routed sequence=9 entries=[5]",
+        "to 2: term=2 routed sequence=10 entries=[6]", "to 2: term=2 routed sequence=11 entries=[7]");
+  }
+
+  @Test
   void resendsOnlyTheEntriesThatARouteHasLost() {
     startLeader(RelayMode.ROTATE);
     for (int count = 0; count < 5; count++) {

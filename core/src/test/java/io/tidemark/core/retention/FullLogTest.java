@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import static io.tidemark.core.retention.RetentionFixture.BUDGET_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
@@ -25,12 +26,22 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The consumers and publishers of a log can bring it back from every state that it admits. */
+@ParameterizedClass
+@ValueSource(ints = {FormatVersion.V2, FormatVersion.CURRENT})
 class FullLogTest {
   private static final int BUDGET_RECORD_COUNT = (int) (BUDGET_BYTES / RetentionFixture.RECORD_BYTES);
 
-  private final RetentionFixture log = createLog();
+  private final int formatVersion;
+  private final RetentionFixture log;
+
+  FullLogTest(int formatVersion) {
+    this.formatVersion = formatVersion;
+    log = createLog();
+  }
 
   @Test
   void holderCanStartAfterTheReserveIsUsed() {
@@ -411,6 +422,7 @@ class FullLogTest {
   }
 
   private void setQuota(long sizeBytes) {
+    assumeTrue(formatVersion >= FormatVersion.V3, "snapshot-bytes needs format 3");
     log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("snapshot-bytes", Long.toString(sizeBytes))));
   }
 
@@ -425,9 +437,9 @@ class FullLogTest {
     return log.state.checkCommand(log.segments, log.tail.bytePosition() + laterBytes, command);
   }
 
-  private static RetentionFixture createLog() {
+  private RetentionFixture createLog() {
     RetentionFixture created = RetentionFixture.createWithPositionPolicy();
-    created.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.CURRENT));
+    created.applyLeaderCommand(new LeaderCommand.RaiseFormat(formatVersion));
     return created;
   }
 }

@@ -14,7 +14,9 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Precondition;
 import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +42,39 @@ class ShardCommandsTest {
     assertFailure(ErrorCode.CONDITION_FAILED, applyCommand(createOpenCommand(0, 2)));
     assertFailure(ErrorCode.CONDITION_FAILED, applyCommand(new ConsumerCommand.OpenConsumer("indexer:0")));
     assertThat(openShard(0, 1).checkpointOffset()).isZero();
+  }
+
+  @Test
+  void snapshotOfOneShardPermitsNoCutBeyondThoseOfTheOthers() {
+    var unclaimed = new RetentionFixture(Map.of());
+    unclaimed.applyLeaderCommand(unclaimed.state.createFormatCommand(FormatVersion.V3));
+    unclaimed.appendUnplanned(100);
+
+    unclaimed.publishExternal(90, "index.1-of-2");
+    unclaimed.publishExternal(80, "other.0-of-2");
+    assertThat(unclaimed.trimLog()).isZero();
+
+    unclaimed.publishExternal(40, "index.0-of-2");
+    assertThat(unclaimed.trimLog()).isEqualTo(40);
+    assertThat(findStartSnapshot(unclaimed)).as("no snapshot restores a reader of all keys").isEmpty();
+  }
+
+  @Test
+  void snapshotOfAFilteredConsumerPermitsNoCut() {
+    var unclaimed = new RetentionFixture(Map.of());
+    unclaimed.applyLeaderCommand(unclaimed.state.createFormatCommand(FormatVersion.V3));
+    unclaimed.appendUnplanned(100);
+
+    unclaimed.publishExternal(30, "ledger");
+    unclaimed.publishExternal(90, "refunds.0123456789abcdef");
+    unclaimed.publishExternal(90, "refunds.0123456789abcdef.0-of-1");
+
+    assertThat(unclaimed.trimLog()).isEqualTo(30);
+    assertThat(findStartSnapshot(unclaimed)).map(SnapshotInfo::kind).contains("ledger");
+  }
+
+  private static Optional<SnapshotInfo> findStartSnapshot(RetentionFixture fixture) {
+    return ((ConsumerResponse.StartPoint) fixture.state.findStart("", fixture.getExtent())).snapshot();
   }
 
   @Test

@@ -12,9 +12,13 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.SequenceRanges;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SessionTableTest {
   private SessionTable table = new SessionTable();
@@ -32,6 +36,24 @@ class SessionTableTest {
     assertThat(checkBatch(sessionId, 1)).isEqualTo(new SessionResponse.Appended(55));
     assertThat(checkBatch(sessionId, 2)).isNull();
     assertRefused(checkBatch(sessionId, 3), ErrorCode.SEQUENCE_GAP);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 8", "3, 32"})
+  void remembersAsManyBatchesAsTheOpeningHasPromised(int formatVersion, int windowBatches) {
+    EntryHeader entry = new EntryHeader(EntryType.CLIENT_COMMAND, false, nextIndex++, 1, 1, 0, 0, 0, 0, 0);
+    var opened = (SessionResponse.SessionOpened) table.applyCommand(entry, 0, "alice",
+        new SessionCommand.OpenSession(""), 1024, formatVersion);
+    for (int sequence = 0; sequence < 50; sequence++) {
+      table.recordBatch(opened.sessionId(), sequence, LogRequest.NO_NUMBER, 100 + sequence);
+    }
+
+    table = SessionTable.decode(table.captureState().get());
+
+    assertThat(opened.getWindowBatches()).isEqualTo(windowBatches);
+    assertThat(checkBatch(opened.sessionId(), 50 - windowBatches))
+        .isEqualTo(new SessionResponse.Appended(150 - windowBatches));
+    assertRefused(checkBatch(opened.sessionId(), 49 - windowBatches), ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test
@@ -211,6 +233,23 @@ class SessionTableTest {
 
     assertRefused(checkBatch(firstId, 0), ErrorCode.SESSION_EXPIRED);
     assertRefused(checkBatch(firstId + 1, 0), ErrorCode.SESSION_FENCED);
+  }
+
+  /** A scan of all sessions per opening took 35 s, and on a leader outlasted the election timeout. */
+  @Test
+  void opensNewNamesQuicklyWhileManySessionsAreReplaced() {
+    openSession("", 0);
+    for (int count = 0; count < SessionTable.MAX_EXPIRABLE_SESSIONS + 2; count++) {
+      openSession("crash-loop", 0);
+    }
+    long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+
+    for (int index = 1; index < SessionTable.MAX_NAMED_SESSIONS; index++) {
+      openSession("pod-" + index, 0);
+    }
+
+    assertThat(Duration.ofNanos(ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos))
+        .isLessThan(Duration.ofSeconds(5));
   }
 
   private Response applyCommand(SessionCommand command) {

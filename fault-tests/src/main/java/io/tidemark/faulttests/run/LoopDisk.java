@@ -11,12 +11,14 @@ import java.lang.invoke.MethodHandle;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 
 /** An ext4 file system in an image file, on which a power loss can be caused. Needs Linux and root. */
 final class LoopDisk {
   private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
   private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
   private static final int O_RDONLY = 0;
+  private static final Duration UNMOUNT_TIMEOUT = Duration.ofSeconds(10);
 
   private final Path image;
   private final Path mountPoint;
@@ -63,8 +65,19 @@ final class LoopDisk {
     }
   }
 
+  /** The kernel closes the files of a killed process's io_uring in the background, and the mount is busy until then. */
   void remount() throws IOException {
-    runCommand("umount", mountPoint.toString());
+    long deadlineNanos = System.nanoTime() + UNMOUNT_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        runCommand("umount", mountPoint.toString());
+        break;
+      } catch (IOException e) {
+        if (System.nanoTime() - deadlineNanos > 0) {
+          throw e;
+        }
+      }
+    }
     mount();
   }
 

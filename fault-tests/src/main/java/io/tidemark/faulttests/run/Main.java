@@ -45,7 +45,8 @@ public final class Main {
     @Option(names = "--rate", defaultValue = "2000", description = "Records per second, of about 600 bytes each.")
     private int recordsPerSecond;
     @Option(names = "--logs", defaultValue = "1", description = "The number of logs, each with its own history. "
-        + "Every second one is quiet: it gets at most 200 records per second, and sleeps for 3 of 5 seconds.")
+        + "Every second one is quiet: it gets at most 200 records per second, and sleeps for 3 of 5 seconds. "
+        + "With 'local', every third is a partition.")
     private int logCount;
 
     int getLogCount() {

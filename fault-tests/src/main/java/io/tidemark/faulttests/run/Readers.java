@@ -10,6 +10,7 @@ final class Readers {
   private static final int MAX_FOLLOW_MILLIS = 8_000;
   private static final int MAX_PROBE_GAP_MILLIS = 100;
   private static final int MAX_SCAN_GAP_MILLIS = 1_500;
+  private static final int PROBES_PER_SCAN = 50;
 
   private Readers() {}
 
@@ -39,6 +40,19 @@ final class Readers {
   static Worker createOffsetQuery() {
     return (client, _) -> {
       client.queryOffsets();
+      Thread.sleep(client.random.nextInt(MAX_PROBE_GAP_MILLIS));
+    };
+  }
+
+  /** Opens reads wherever the client chooses, which is a read proxy if there is one, at the end and at the floor. */
+  static Worker createUnpinnedReader() {
+    return (client, _) -> {
+      if (client.random.nextInt(PROBES_PER_SCAN) == 0) {
+        client.readToEnd(0, false);
+      } else {
+        ReadOptions options = client.random.nextBoolean() ? ReadOptions.fromEnd() : ReadOptions.fromFloor();
+        client.openReader(client.createId(), options, -1, 0, false).close();
+      }
       Thread.sleep(client.random.nextInt(MAX_PROBE_GAP_MILLIS));
     };
   }

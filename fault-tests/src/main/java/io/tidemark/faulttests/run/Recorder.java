@@ -55,14 +55,14 @@ final class Recorder {
         workload.connectClient(ClientOptions.builder().requestTimeout(workload.finalTimeout()))) {
       nodeCount = client.getClusterAdmin().listNodes().nodes().size();
       long firstOffset = recreatesLog ? deletePredecessor(client) : 0;
-      replicas.initialize(client.getAdmin().createLog(workload.logName(), workload.getLogSettings()), nodeCount);
+      replicas.initialize(workload.createLog(client.getAdmin()), nodeCount);
       history.writeEvent(new Event.Begin(history.measureInstant(), Event.FORMAT_VERSION, history.getOriginEpochMicros(),
           workload.logName(), replicas.getNodeIds(), Workload.REQUIRED_KIND));
       if (recreatesLog) {
         history.writeEvent(new Event.Recreation(history.measureInstant(), firstOffset));
       }
       if (usesKeys) {
-        client.getAdmin().updateSettings(workload.logName(), Map.of("key-conditions", "true"));
+        client.getAdmin().updateSettings(workload.getWholeLogName(), Map.of("key-conditions", "true"));
         registerShards(client, firstOffset);
       }
       for (String name : CHECKPOINT_GAPS_MILLIS.keySet()) {
@@ -87,6 +87,7 @@ final class Recorder {
     }
     CHECKPOINT_GAPS_MILLIS.forEach((name, gapMillis) -> workers.put(name, new CheckpointingConsumer(name, gapMillis)));
     workers.put("offsets", Readers.createOffsetQuery());
+    workers.put("unpinned", Readers.createUnpinnedReader());
     workers.put("scanner", Readers.createScanner(replicas));
     workers.put("lagging", new LaggingConsumer());
     workers.put("rewound", new RewoundConsumer());
@@ -162,7 +163,8 @@ final class Recorder {
       new Producer("", 0).appendOnce(client);
     } catch (TidemarkException e) {
       if (e.getCode() == ErrorCode.DISK_FULL) {
-        client.admin.updateSettings(client.logName, Map.of("max-bytes", Long.toString(2 * workload.getBudgetBytes())));
+        client.admin.updateSettings(workload.getWholeLogName(),
+            Map.of("max-bytes", Long.toString(2 * workload.getBudgetBytes())));
       }
       throw e;
     }
@@ -224,12 +226,12 @@ final class Recorder {
 
   /** Creates and deletes a log of the workload's name, and returns its end offset. */
   private long deletePredecessor(TidemarkClient client) {
-    client.getAdmin().createLog(workload.logName(), workload.getLogSettings());
+    workload.createLog(client.getAdmin());
     long endOffset;
     try (AppendSession session = client.openSession(workload.logName())) {
       endOffset = session.append(null, new byte[0]).join() + 1;
     }
-    client.getAdmin().deleteLog(workload.logName());
+    client.getAdmin().deleteLog(workload.getWholeLogName());
     return endOffset;
   }
 }

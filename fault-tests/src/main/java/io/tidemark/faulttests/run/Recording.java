@@ -39,11 +39,12 @@ final class Recording implements Closeable {
   /**
    * Creates the logs and starts their load. The first log gets {@code workload} and {@code extraWorkers}.
    *
-   * @param recreatesLogs whether each log replaces a deleted one, which needs a cluster of format 3
+   * @param recreatesLogs whether each log replaces a deleted one, and every third is a partition; needs format 3
    */
   void startLoad(Workload workload, Map<String, Worker> extraWorkers, boolean recreatesLogs) {
     for (int index = 0; index < histories.size(); index++) {
-      Workload logWorkload = index == 0 ? workload : workload.deriveWorkload(index);
+      Workload derived = index == 0 ? workload : workload.deriveWorkload(index);
+      Workload logWorkload = recreatesLogs && index % 3 == 2 ? derived.moveToPartition() : derived;
       logNames.add(logWorkload.logName());
       recorders.add(new Recorder(logWorkload, histories.get(index)));
       recorders.getLast().startLoad(recreatesLogs);

@@ -165,8 +165,18 @@ final class RecordingClient implements AutoCloseable {
   }
 
   void registerConsumer(ConsumerRegistration registration) {
-    recordResult(() -> admin.registerConsumer(logName, registration), (time,
-        consumer) -> new Event.Register(time, consumer.name(), consumer.checkpointOffset(), registration.evictable()));
+    long start = history.getTimeMicros();
+    try {
+      recordResult(() -> admin.registerConsumer(logName, registration), (time, consumer) -> new Event.Register(time,
+          consumer.name(), consumer.checkpointOffset(), registration.evictable()));
+    } catch (TidemarkException e) {
+      if (registration.evictable() && e.getCode() == ErrorCode.OUTCOME_UNKNOWN) {
+        // The consumer may exist without a Register event, and the log may then evict it.
+        history.writeEvent(new Event.Release(history.measureSince(start), registration.name(), Event.Decision.EVICTION,
+            Event.Outcome.UNKNOWN));
+      }
+      throw e;
+    }
   }
 
   /** Returns once the consumer is known not to exist. */

@@ -1,7 +1,10 @@
 package io.tidemark.faulttests.run;
 
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.Credentials;
 import java.time.Duration;
 import java.util.HashMap;
@@ -35,6 +38,26 @@ record Workload(String bootstrap, Credentials credentials, String logName, int r
     return new Workload(bootstrap, credentials, logName + "-" + index,
         isQuiet ? Math.min(recordsPerSecond, QUIET_RECORDS_PER_SECOND) : recordsPerSecond, seed * 1_000 + index,
         finalTimeout, isQuiet, archiveUri);
+  }
+
+  /** Returns this workload, without an archive, for partition 1 of a log of two. Its cuts depend on partition 0. */
+  Workload moveToPartition() {
+    return new Workload(bootstrap, credentials, Partitions.formatName(logName, 1), recordsPerSecond, seed, finalTimeout,
+        quiet, "");
+  }
+
+  /** Returns the name of the log to which the recorded partition belongs, or else {@code logName}. */
+  String getWholeLogName() {
+    return Partitions.getLogName(logName);
+  }
+
+  /** Returns the location of the recorded log or partition. */
+  Response.LogLocation createLog(TidemarkAdmin admin) {
+    if (logName.equals(getWholeLogName())) {
+      return admin.createLog(logName, getLogSettings());
+    }
+    admin.createPartitionedLog(getWholeLogName(), 2, getLogSettings());
+    return admin.resolveLog(logName);
   }
 
   /** Returns whether the load pauses at this time of the history. */

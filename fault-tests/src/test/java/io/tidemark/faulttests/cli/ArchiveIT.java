@@ -221,6 +221,34 @@ class ArchiveIT {
   }
 
   @Test
+  void retireRefusesAnInstanceThatNoExistingLogContinuesFromItsEnd(@TempDir Path directory) throws IOException {
+    String uri = directory.toUri().toString();
+    try (var cluster = new TestCluster(
+        "--nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort())) {
+      cluster.getClient().getAdmin().createLog(LOG_NAME, Map.of("archive-uri", uri, "archive-interval", "100ms"));
+      relayOutbox(cluster, 5);
+      relayOutbox(cluster, 10);
+      cluster.getClient().getAdmin().deleteLog(LOG_NAME);
+      String instance = cluster.runCommand("log restore orders --json --reason drill --uri", uri).expectObject()
+          .path("instance").asString();
+      String retireCommand = "archive retire " + instance.replaceFirst("-\\d+-\\d+$", "") + " --json --uri " + uri;
+      cluster.getClient().getAdmin().deleteLog(LOG_NAME);
+      cluster.runCommand(retireCommand).expectError("INVALID_ARGUMENT");
+
+      cluster.runCommand("log restore orders --reason drill --to 5 --uri", uri, "--instance", instance).expectSuccess();
+      relayOutbox(cluster, 6);
+      awaitArchive(cluster);
+      assertThat(cluster.runCommand(retireCommand).expectError("INVALID_ARGUMENT").path("message").asString())
+          .contains(instance, "end offset 10", "--force");
+      assertThat(cluster.runCommand("archive read orders --json --uri", uri, "--instance", instance).expectObjects())
+          .hasSize(10);
+
+      assertThat(cluster.runCommand(retireCommand, "--force").expectObject().path("instance").asString())
+          .isEqualTo(instance);
+    }
+  }
+
+  @Test
   void directoryKeepsTheContractOfAStore(@TempDir Path directory) {
     try (var stores = new ObjectStores(new S3Options("", "", "", ""))) {
       checkContract(stores.openStore(directory.toUri().toString()));

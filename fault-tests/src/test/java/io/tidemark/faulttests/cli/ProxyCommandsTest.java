@@ -48,6 +48,11 @@ class ProxyCommandsTest {
     while (cluster.runCommand("proxy list --json").expectObject().get("reader_count").asInt() != 1) {
       assertThat(reader.isAlive()).isTrue();
     }
+    assertThat(cluster.runCommand("read tidemark.metadata --json --proxy " + address).expectError("INVALID_ARGUMENT")
+        .toString()).contains("does not serve the metadata log");
+    assertThat(cluster
+        .runCommand("read orders --json --timeout 1s --proxy " + proxy.loadConfig().httpAddress().orElseThrow())
+        .expectError("UNREACHABLE").toString()).contains("http-address");
 
     proxy.kill();
     appendLine("next");

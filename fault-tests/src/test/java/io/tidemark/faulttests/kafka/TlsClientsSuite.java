@@ -58,7 +58,8 @@ class TlsClientsSuite {
     String record = RecordLines.formatRecord(NewRecord.of(null, new byte[]{1}));
     client.getAdmin().createLog(name, Map.of("max-bytes", "16MiB"));
     client.getAccess().addGrant(new Grant(name, Right.APPEND, name));
-    String[] withToken = listTokenSettings(stock, client.getAccess().createToken(name, Optional.empty()).token());
+    String[] withToken =
+        listTokenSettings(stock, adminFiles, client.getAccess().createToken(name, Optional.empty()).token());
 
     try (ClientProcess producer = stock.startProducer(bootstrap, name, withToken);
         ClientProcess denied = stock.startConsumer(bootstrap, name, name, withToken)) {
@@ -72,7 +73,7 @@ class TlsClientsSuite {
     }
   }
 
-  private static String[] listTokenSettings(StockClient stock, String token) throws IOException {
+  static String[] listTokenSettings(StockClient stock, TlsFiles adminFiles, String token) throws IOException {
     return switch (stock) {
       case JAVA -> new String[]{"security.protocol=SASL_SSL", "sasl.mechanism=PLAIN", "ssl.truststore.type=PEM",
           "ssl.truststore.location=" + adminFiles.caFile(), "sasl.jaas.config=org.apache.kafka.common.security.plain."

@@ -81,10 +81,11 @@ final class AppendAttempt {
 
   /**
    * Returns whether the first failed record may have been stored by an earlier request to another node. That would have
-   * fenced a reused session, which learns of it only from a leader.
+   * fenced a reused session, which learns of it only from a leader. The refusal of a condition does not end the
+   * session: it was committed, so the session was not fenced.
    */
   private boolean mayBeStoredElsewhere(int storedCount) {
-    return reused && isNumbered() && storedCount == 0;
+    return reused && isNumbered() && storedCount == 0 && session.hasEnded();
   }
 
   /** Writes the result of a successful attempt. */

@@ -132,7 +132,7 @@ public final class ProduceHandler {
 
   private CompletableFuture<Response> startEpoch(Response.LogLocation location, ByteBuf bytes, ProducerHeader header,
       ProducerState state) {
-    Failure refusal = software == ClientSoftware.OTHER
+    Failure refusal = software.mayBeLibrdkafka()
         ? epochStartGuard.checkLeaderChange(location.logId(), header, state,
             caller.getChannel().getEventLoop().getTimeMillis())
         : null;
@@ -144,7 +144,7 @@ public final class ProduceHandler {
   private CompletableFuture<Response> checkAndSubmit(Response.LogLocation location, ByteBuf bytes,
       ProducerHeader header, ProducerWindow window) {
     long logId = location.logId();
-    Failure refusal = software == ClientSoftware.OTHER ? epochStartGuard.checkBatch(logId, header) : null;
+    Failure refusal = software.mayBeLibrdkafka() ? epochStartGuard.checkBatch(logId, header) : null;
     if (refusal != null) {
       return CompletableFuture.completedFuture(refusal);
     }
@@ -187,7 +187,7 @@ public final class ProduceHandler {
       long acknowledgedEndOffset) {
     boolean isEarliestRetry = acknowledgedEndOffset == LogRequest.Produce.NO_PENDING_PREDECESSOR;
     // librdkafka can retry a batch while another thread holds its failed predecessor, so the log must refuse the gap.
-    boolean mayHavePredecessor = isEarliestRetry && software == ClientSoftware.OTHER;
+    boolean mayHavePredecessor = isEarliestRetry && software.mayBeLibrdkafka();
     var produce =
         new LogRequest.Produce(location.logId(), mayHavePredecessor ? 0 : acknowledgedEndOffset, Optional.empty());
     return caller.getChannel().submitRequest(produce, bytes).thenApply(response -> {

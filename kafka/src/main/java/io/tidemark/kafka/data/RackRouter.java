@@ -5,6 +5,7 @@ import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.Isolation;
 import io.tidemark.kafka.access.NativeChannel;
+import io.tidemark.kafka.access.ProxyBrokers;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
@@ -21,39 +22,57 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Finds replicas in a consumer's rack. A candidate is probed first, in the background, because a client that is sent
- * to a dead replica returns and would be sent there again. Used on the connection's loop.
+ * Finds a read proxy or a replica near a consumer. A replica is probed first, in the background, because a client that
+ * is sent to a dead replica returns and would be sent there again. Used on the connection's loop.
  */
 final class RackRouter {
   static final int NO_REPLICA = -1;
   /** A client that returns from its preferred replica is served here for this long. */
   private static final long PROBE_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
+  /** Below the five minutes after which clients ask again by themselves. */
+  private static final long MAX_PROBE_INTERVAL_NANOS = Duration.ofSeconds(160).toNanos();
+
+  private record Search(long startNanos, long intervalNanos) {}
 
   private final Cluster cluster;
   private final Caller caller;
+  private final ProxyBrokers proxies;
   private final NativeChannel channel;
   private final Runnable onReplicaFound;
-  private final Map<Long, Long> probeNanosByLogId = new HashMap<>();
+  private final Map<Long, Search> searchesByLogId = new HashMap<>();
   private final Map<Long, Integer> replicaIdsByLogId = new HashMap<>();
   private final Set<Long> searchedLogIds = new HashSet<>();
 
-  RackRouter(Cluster cluster, Caller caller, Runnable onReplicaFound) {
+  RackRouter(Cluster cluster, Caller caller, ProxyBrokers proxies, Runnable onReplicaFound) {
     this.cluster = cluster;
     this.caller = caller;
+    this.proxies = proxies;
     channel = caller.getChannel();
     this.onReplicaFound = onReplicaFound;
   }
 
+  /** Prefers a read proxy on the consumer's host or in its rack, and then a replica in its rack. */
   void searchReplica(Response.LogLocation location, String rack) {
-    if (rack.isEmpty() || rack.equals(cluster.getConfig().getOwnNode().rack())) {
-      return;
-    }
     long now = channel.getEventLoop().getNanoTime();
-    Long probeNanos = probeNanosByLogId.get(location.logId());
-    if (probeNanos != null && now - probeNanos < PROBE_INTERVAL_NANOS) {
+    Search last = searchesByLogId.get(location.logId());
+    if (last != null && now - last.startNanos() < last.intervalNanos()) {
       return;
     }
-    probeNanosByLogId.put(location.logId(), now);
+    searchesByLogId.put(location.logId(), new Search(now, PROBE_INTERVAL_NANOS));
+    proxies.findBroker(rack).thenAcceptAsync(proxy -> {
+      if (proxy.isPresent()) {
+        // Nothing but its return shows that the client cannot reach the proxy.
+        searchesByLogId.put(location.logId(), new Search(now,
+            last == null ? PROBE_INTERVAL_NANOS : Math.min(2 * last.intervalNanos(), MAX_PROBE_INTERVAL_NANOS)));
+        replicaIdsByLogId.put(location.logId(), proxy.get().id());
+        onReplicaFound.run();
+      } else if (!rack.isEmpty() && !rack.equals(cluster.getConfig().getOwnNode().rack())) {
+        probeReplicas(location, rack);
+      }
+    }, channel);
+  }
+
+  private void probeReplicas(Response.LogLocation location, String rack) {
     List<NodeInfo> candidates = location.replicas().stream()
         .filter(node -> node.rack().equals(rack) && cluster.getBrokers().findBroker(node.nodeId()).isPresent())
         .toList();

@@ -5,6 +5,7 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.Isolation;
+import io.tidemark.kafka.access.ProxyBrokers;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
@@ -24,21 +25,27 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Answers Metadata. Topics are never created by being named. */
-public record MetadataHandler(Cluster cluster, Caller caller) {
+public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxies) {
   /** Means that the authorized operations were not computed. */
   public static final int UNKNOWN_OPERATIONS = Integer.MIN_VALUE;
   /** Lets the response leave first. */
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+
+  private record ListedBroker(int id, Address address, String rack) {}
 
   /** {@code error} is that of the whole topic. */
   private record PartitionState(String name, int index, KafkaError error, List<Integer> replicaIds, int leaderId,
       Set<Integer> inSyncIds) {
     /** Clients expect a leader to be among the replicas, and in sync. */
     PartitionState withLeader(int brokerId) {
+      return new PartitionState(name, index, error, replicaIds, brokerId, inSyncIds).withReplicas(List.of(brokerId));
+    }
+
+    /** The Java client also ignores a preferred read replica that is not among the replicas. */
+    PartitionState withReplicas(List<Integer> brokerIds) {
       return new PartitionState(name, index, error,
-          Stream.concat(replicaIds.stream(), Stream.of(brokerId)).distinct().toList(),
-          brokerId,
-          Stream.concat(inSyncIds.stream(), Stream.of(brokerId)).collect(Collectors.toSet()));
+          Stream.concat(replicaIds.stream(), brokerIds.stream()).distinct().toList(), leaderId,
+          Stream.concat(inSyncIds.stream(), brokerIds.stream()).collect(Collectors.toSet()));
     }
 
     boolean isLagging(int nodeId) {
@@ -54,13 +61,20 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
             name -> caller.resolvePartitions(name).thenCompose(responses -> describeTopic(name, responses)))
             .thenApply(MetadataHandler::flattenTopics)
             .thenApply(found -> caller.hasSingleBroker() ? assignSingleBroker(found) : found);
+    // Tools that list all topics or none, and admin clients, would send a proxy the requests that it does not answer.
+    CompletableFuture<List<ProxyBrokers.Broker>> listedProxies =
+        names == null || names.isEmpty() || request.hasAdminClientId() ? CompletableFuture.completedFuture(List.of())
+            : proxies.listBrokers();
     return partitions
         .thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(partition -> partition.leaderId() >= 0))
-            .thenApply(isolation -> {
+            .thenCombine(listedProxies, (isolation, nearProxies) -> {
               List<NodeInfo> brokers = isolation.map(this::redirectClient)
                   .orElseGet(
                       () -> cluster.getBrokers().listBrokers(listKeptIds(found, names != null && !names.isEmpty())));
-              return output -> writeMetadata(output, brokers, found);
+              List<ProxyBrokers.Broker> listed = isolation.isPresent() ? List.of() : nearProxies;
+              return output -> writeMetadata(output, brokers, listed, found.stream()
+                  .map(partition -> partition.withReplicas(listed.stream().map(ProxyBrokers.Broker::id).toList()))
+                  .toList());
             }));
   }
 
@@ -143,12 +157,13 @@ public record MetadataHandler(Cluster cluster, Caller caller) {
         .toList();
   }
 
-  private void writeMetadata(ResponseWriter output, List<NodeInfo> brokers, List<PartitionState> partitions) {
-    output.writeThrottleTime(3).writeArray(brokers, node -> {
-      Address address = node.kafkaAddress().orElseThrow();
-      output.writeInt(node.nodeId()).writeString(address.host()).writeInt(address.port()).writeStringSince(1,
-          node.rack());
-    });
+  private void writeMetadata(ResponseWriter output, List<NodeInfo> nodes, List<ProxyBrokers.Broker> listedProxies,
+      List<PartitionState> partitions) {
+    List<ListedBroker> brokers = Stream.concat(
+        nodes.stream().map(node -> new ListedBroker(node.nodeId(), node.kafkaAddress().orElseThrow(), node.rack())),
+        listedProxies.stream().map(proxy -> new ListedBroker(proxy.id(), proxy.address(), proxy.rack()))).toList();
+    output.writeThrottleTime(3).writeArray(brokers, broker -> output.writeInt(broker.id())
+        .writeString(broker.address().host()).writeInt(broker.address().port()).writeStringSince(1, broker.rack()));
     output.writeStringSince(2, cluster.getConfig().clusterId());
     output.writeIntSince(1, cluster.getConfig().nodeId()); // The controller: any node creates topics.
     output.writeArray(

@@ -6,6 +6,21 @@ public enum ClientSoftware {
   UNNAMED,
   /** kafka-clients. */
   JAVA,
+  /** librdkafka from 2.14 on, which is the oldest version that was seen to leave a stopped read proxy. */
+  RECENT_LIBRDKAFKA,
   /** Any other name. It may be librdkafka, whose bindings and applications replace its name. */
-  OTHER
+  OTHER;
+
+  /** Returns whether workarounds for librdkafka apply. */
+  public boolean mayBeLibrdkafka() {
+    return this == RECENT_LIBRDKAFKA || this == OTHER;
+  }
+
+  /**
+   * Returns whether the client is known to return to the leader when its preferred read replica disconnects. kafkajs
+   * and librdkafka 2.0 read nothing for up to five minutes instead.
+   */
+  public boolean leavesStoppedReplica() {
+    return this == JAVA || this == RECENT_LIBRDKAFKA;
+  }
 }

@@ -2,11 +2,15 @@ package io.tidemark.kafka.wire;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.MalformedDataException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** A request's header, and a reader of its body. The body can be read only until the request's handler returns. */
 public final class Request extends FieldReader {
   private static final int MAX_CONTROL_REQUEST_BYTES = 1 << 20;
   private static final String JAVA_SOFTWARE_NAME = "apache-kafka-java";
+  /** Matches "librdkafka 2.14.0", and a binding's version such as "2.14.0-rdkafka-2.14.0". */
+  private static final Pattern LIBRDKAFKA_RELEASE = Pattern.compile("rdkafka[- ](\\d{1,3})\\.(\\d{1,3})");
 
   private final ApiKey key;
   private final int version;
@@ -47,10 +51,17 @@ public final class Request extends FieldReader {
       return ClientSoftware.UNNAMED;
     }
     try {
-      // No tagged fields in the header, and then a compact string.
-      boolean isJava = readByte() == 0 && readByte() == JAVA_SOFTWARE_NAME.length() + 1
-          && JAVA_SOFTWARE_NAME.chars().allMatch(expected -> readByte() == expected);
-      return isJava ? ClientSoftware.JAVA : ClientSoftware.OTHER;
+      if (readByte() != 0) {
+        return ClientSoftware.OTHER; // The header has tagged fields.
+      }
+      String name = readShortCompactString();
+      if (name.equals(JAVA_SOFTWARE_NAME)) {
+        return ClientSoftware.JAVA;
+      }
+      Matcher release = LIBRDKAFKA_RELEASE.matcher(name + " " + readShortCompactString());
+      return release.find() && Integer.parseInt(release.group(1)) * 1_000 + Integer.parseInt(release.group(2)) >= 2_014
+          ? ClientSoftware.RECENT_LIBRDKAFKA
+          : ClientSoftware.OTHER;
     } catch (MalformedDataException _) {
       return ClientSoftware.OTHER;
     }
@@ -70,5 +81,14 @@ public final class Request extends FieldReader {
 
   int getCorrelationId() {
     return correlationId;
+  }
+
+  /** Returns the ASCII text of a compact string, or an empty one if its length takes more than a byte. */
+  private String readShortCompactString() {
+    var text = new StringBuilder();
+    for (int count = readByte() - 1; count > 0; count--) {
+      text.append((char) readByte());
+    }
+    return text.toString();
   }
 }

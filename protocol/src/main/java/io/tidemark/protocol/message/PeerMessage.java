@@ -74,6 +74,13 @@ public sealed interface PeerMessage extends Message {
   record Relayed(int originId, Consensus message) implements PeerMessage {}
 
   /**
+   * The messages of several logs, in the order in which they were sent; see {@code ConsensusBatches}. The payload holds
+   * their payloads. A request id other than 0 asks for a receipt with that id. Needs format 3.
+   */
+  @WireTag(204)
+  record ConsensusBatch(byte[] messages) implements PeerMessage {}
+
+  /**
    * Shows that the sender's process runs. One stream of these serves all logs that two nodes share.
    *
    * @param nonce identifies the sender's process

@@ -1,5 +1,6 @@
 package io.tidemark.protocol.message;
 
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.ConditionRefusal;
 import io.tidemark.protocol.model.SequenceRanges;
@@ -34,12 +35,19 @@ public sealed interface SessionResponse extends Response {
    * @param lastNumber the highest number committed under the name, or {@link LogRequest#NO_NUMBER}
    * @param sessionToken a random number that tells the session from one with the same id in another history
    * @param listsBatches whether every replica answers {@link Query.ListNumberedBatches}
+   * @param windowBatches see {@link #getWindowBatches}; 0 before format 3
    */
   @WireTag(106)
   record SessionOpened(long sessionId, long lastNumber, int maxRecordBytes,
-      SequenceRanges numbers, long sessionToken, boolean listsBatches) implements SessionResponse {
+      SequenceRanges numbers, long sessionToken, boolean listsBatches, int windowBatches) implements SessionResponse {
+    /** Returns the number of batches whose offsets the log remembers, and that may therefore be unanswered. */
+    public int getWindowBatches() {
+      return Math.max(windowBatches, Limits.FORMAT_2_SESSION_WINDOW_BATCHES);
+    }
+
     public SessionOpened withNumbers(SequenceRanges newNumbers) {
-      return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken, listsBatches);
+      return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken, listsBatches,
+          windowBatches);
     }
   }
 

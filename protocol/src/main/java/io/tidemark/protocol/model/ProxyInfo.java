@@ -13,10 +13,10 @@ import java.util.Set;
  * @param logIds the followed logs; only those shared with the recipient, if that is another proxy, and otherwise none
  */
 public record ProxyInfo(Address address, String rack, int readerCount, long lagRecords, long stalenessMillis,
-    List<Long> logIds, Optional<Address> httpAddress) {
+    List<Long> logIds, Optional<Address> httpAddress, Optional<Address> kafkaAddress) {
   /** Returns this proxy with only those of its logs that are in {@code retainedLogIds}. */
   public ProxyInfo retainLogs(Set<Long> retainedLogIds) {
     return new ProxyInfo(address, rack, readerCount, lagRecords, stalenessMillis,
-        logIds.stream().filter(retainedLogIds::contains).toList(), httpAddress);
+        logIds.stream().filter(retainedLogIds::contains).toList(), httpAddress, kafkaAddress);
   }
 }

@@ -25,6 +25,8 @@ public final class ForwardingPlan {
   private static final int MAX_SENT_SLOT_COUNT = 100;
   /** A link carries at most a quarter of the stream. */
   private static final int MAX_LINK_SLOT_COUNT = Slots.COUNT / 4;
+  /** A lower limit would make more members read from the replicas, and is not needed by any link. */
+  private static final int MIN_LINK_SLOT_COUNT = 7;
 
   private static final class Member<K> {
     final K key;
@@ -69,8 +71,10 @@ public final class ForwardingPlan {
     List<Member<K>> allMembers = Stream.concat(Stream.of(self),
         members.stream().distinct().filter(key -> !key.equals(receiver)).map(Member<K>::new)).toList();
     int maxChildCount = Math.max(1, Math.min(allMembers.size() - 1, MAX_CHILD_COUNT));
+    // The slowest link with the most slots limits how fast all members catch up.
+    int balancedSlotCount = Math.max(MIN_LINK_SLOT_COUNT, Slots.COUNT / maxChildCount);
     int maxForwardedSlotCount =
-        Math.min(MAX_LINK_SLOT_COUNT, MAX_SENT_SLOT_COUNT / maxChildCount);
+        Math.min(Math.min(MAX_LINK_SLOT_COUNT, MAX_SENT_SLOT_COUNT / maxChildCount), balancedSlotCount);
     for (int slot = 0; slot < Slots.COUNT; slot++) {
       buildTree(allMembers, slot, maxForwardedSlotCount);
     }

@@ -1,10 +1,10 @@
 package io.tidemark.protocol.stripe;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -29,8 +29,6 @@ public final class StripeScheduler<K> {
   private static final int RATE_AVERAGING_TICKS = 100;
   private static final double MIN_STALL_TIMEOUT_TICKS = 5;
   private static final double MAX_STALL_TIMEOUT_TICKS = 75;
-  /** Below the time that a proxy's window covers. */
-  private static final double MAX_PEER_STALL_TIMEOUT_TICKS = 30;
   /** The stall timeout doubles when it expires, and this factor per tick halves it in about 5 s. */
   private static final double STALL_TIMEOUT_DECAY = 0.9986;
   /**
@@ -38,26 +36,25 @@ public final class StripeScheduler<K> {
    * MB/s.
    */
   private static final double MIN_BYTES_PER_TICK = 20_000;
-  private static final double REPLICA_LAG_TOLERANCE_TICKS = 0.5;
+  private static final double LAG_TOLERANCE_TICKS = 0.5;
   private static final double LAG_TOLERANCE_FACTOR = 1.5;
   /** From this lag on, a source loses the slots that it is too slow for, and a further part to drain its queue. */
   private static final double OVERLOAD_LAG_TICKS = 3;
   private static final double DRAIN_FRACTION = 0.15;
   private static final double MAX_MOVED_FRACTION = 0.6;
+  private static final double LONG_QUEUE_LAG_TICKS = 20;
+  private static final double LONG_QUEUE_LAG_FACTOR = 4;
+  private static final double LONG_QUEUE_SPEED_DEFICIT = 0.3;
   /**
-   * How long a peer may lag, or stall although it answers pings. The replicas must still have its slots in their caches
-   * afterwards, since a stripe from disk costs a read of all slots.
+   * How far a peer may be behind the median source, per hop. The replicas must still have its slots in their caches if
+   * its backup is late too, since a stripe from disk costs a read of all slots.
    */
-  private static final int MAX_INHERITED_DELAY_TICKS = 20;
-  /** The same while a replacement would be slow too. */
-  private static final int MAX_SHARED_DELAY_TICKS = 100;
-  /** A peer is later than a replica by design. This must stay well below the time that the receiver's window covers. */
-  private static final double PEER_LAG_TOLERANCE_TICKS = 12;
+  private static final int PEER_TIMEOUT_TICKS = 20;
+  /** The same for a receiver whose batches have left those caches, and for peers that stall together. */
+  private static final int LONG_PEER_TIMEOUT_TICKS = 100;
+  private static final int FAR_BEHIND_TICKS = 120;
   private static final int MAX_ROOT_SLOT_COUNT = 16;
-  /** While this many slots are not at their own peers, further peers are replaced only after a long delay. */
-  private static final int MAX_FALLBACK_SLOT_COUNT = 20;
-  private static final int TRIAL_TICKS = 50;
-  private static final int PING_DELAY_TICKS = 2;
+  private static final int MIN_TRIAL_TICKS = 30;
   private static final int MAX_REDUCTION_DELAY_TICKS = 100;
 
   private final Map<K, StripeSource> sources = new LinkedHashMap<>();
@@ -67,6 +64,11 @@ public final class StripeScheduler<K> {
   private long plannedRootSlotMask;
   /** Empty while the replicas send most slots, for which all of them are needed. */
   private long rootSlotMask;
+  /** The time that the largest recent message may take. */
+  private double transferTicks;
+  /** The end of the log at {@link #endSampleTick}. */
+  private long endSampleOffset;
+  private long endSampleTick;
   private boolean isFarBehind;
   private long tickBytes;
   private double meanBytesPerTick;
@@ -140,89 +142,90 @@ public final class StripeScheduler<K> {
   /** {@code isCongested} is whether the message waited for the connection from the source. */
   public void recordMessage(K key, int sizeBytes, long scannedOffset, boolean isCongested) {
     tickBytes += sizeBytes;
-    double transferTicks = sizeBytes / Math.max(MIN_BYTES_PER_TICK, meanBytesPerTick / Slots.GROUP_COUNT);
-    stallTimeoutTicks = Math.max(stallTimeoutTicks, Math.min(transferTicks, MAX_STALL_TIMEOUT_TICKS));
+    transferTicks = Math.max(transferTicks, Math.min(MAX_STALL_TIMEOUT_TICKS,
+        sizeBytes / Math.max(MIN_BYTES_PER_TICK, meanBytesPerTick / Slots.GROUP_COUNT)));
+    stallTimeoutTicks = Math.max(stallTimeoutTicks, transferTicks);
     StripeSource source = sources.get(key);
     if (source != null) {
       source.recordMessage(scannedOffset, isCongested);
     }
   }
 
-  /** Returns whether a ping must show if a peer is paused, or waits for its own source. */
-  public boolean needsPing(K key) {
-    StripeSource source = sources.get(key);
-    return source != null && !source.isReplica
-        && source.stalledTickCount - source.excusedTickCount >= PING_DELAY_TICKS;
-  }
-
-  public void recordPingAnswer(K key) {
-    StripeSource source = Objects.requireNonNull(sources.get(key));
-    source.excusedTickCount = Math.min(source.stalledTickCount, getMaxInheritedDelayTicks());
-  }
-
   /**
    * Measures the sources, and may move slots.
    *
    * @param frontierOffset the highest offset that any source has scanned
+   * @param endOffset the highest known end of the log
    * @param hasCredit whether flow control lets a source send
-   * @param isFarBehind whether the missing batches have probably left the replicas' caches
    */
-  public void onTick(SlotOffsets receivedOffsets, long frontierOffset, Predicate<K> hasCredit, boolean isFarBehind) {
+  public void onTick(SlotOffsets receivedOffsets, long frontierOffset, long endOffset, Predicate<K> hasCredit) {
     tick++;
     meanBytesPerTick += ((double) tickBytes - meanBytesPerTick) / RATE_AVERAGING_TICKS;
     tickBytes = 0;
-    this.isFarBehind = isFarBehind;
+    transferTicks *= STALL_TIMEOUT_DECAY;
+    long completeOffset = receivedOffsets.findMinOffset(Slots.ALL);
+    measureOwnLag(completeOffset, endOffset);
     rootSlotMask = countReplicaSlots() <= Slots.COUNT / 2 ? plannedRootSlotMask : 0;
     sources.forEach((key, source) -> source.recordTick(
         Math.min(receivedOffsets.findMinOffset(source.slotMask), frontierOffset), frontierOffset, hasCredit.test(key)));
-    replaceStalledSources();
+    replaceStalledReplicas();
+    replaceLatePeers(frontierOffset);
     streamReplicas().filter(replica -> replica.backoffEndTick == tick).forEach(this::assignEqualShare);
-    long completeOffset = receivedOffsets.findMinOffset(Slots.ALL);
     if (tick - intervalStartTick >= BALANCE_INTERVAL_TICKS && completeOffset > intervalStartOffset) {
       sources.values().forEach(source -> source.finishInterval(frontierOffset, completeOffset - intervalStartOffset,
           frontierOffset - intervalStartFrontierOffset));
       medianLagTicks = computeMedianLagTicks();
       StripeSource fastest = findFastestReplica();
-      sources.values().forEach(source -> source.laggingTickCount =
+      streamReplicas().forEach(source -> source.laggingTickCount =
           isLagging(source, fastest) ? source.laggingTickCount + tick - intervalStartTick : 0);
       sources.values().forEach(this::updateTrial);
       intervalStartTick = tick;
       intervalStartOffset = completeOffset;
       intervalStartFrontierOffset = frontierOffset;
-      replaceLaggingPeers();
       reduceSlowestReplica(fastest);
       isolateRootSlots(fastest);
     }
   }
 
-  private void replaceStalledSources() {
-    List<StripeSource> stalled = sources.values().stream()
-        .filter(source -> source.stalledTickCount - source.excusedTickCount >= getStallTimeoutTicks(source))
-        .filter(this::mayReplaceStalled)
-        .toList();
+  private void measureOwnLag(long completeOffset, long endOffset) {
+    boolean isOverdue = tick - endSampleTick > FAR_BEHIND_TICKS;
+    isFarBehind = isOverdue || isFarBehind && completeOffset < endSampleOffset;
+    if (completeOffset >= endSampleOffset) {
+      endSampleOffset = endOffset;
+      endSampleTick = tick;
+    }
+  }
+
+  private void replaceStalledReplicas() {
+    List<StripeSource> stalled =
+        streamReplicas().filter(replica -> replica.stalledTickCount >= stallTimeoutTicks).toList();
     // If most replicas stall together, the timeout is probably too short, and the rest could not carry their slots.
-    boolean isTimeoutTooShort = stallTimeoutTicks < MAX_STALL_TIMEOUT_TICKS
-        && 2 * stalled.stream().filter(source -> source.isReplica).count() > streamReplicas().count();
+    boolean isTimeoutTooShort =
+        stallTimeoutTicks < MAX_STALL_TIMEOUT_TICKS && 2L * stalled.size() > streamReplicas().count();
     for (StripeSource source : isTimeoutTooShort ? List.<StripeSource>of() : stalled) {
-      if (mayReplaceStalled(source)) {
-        source.stalledTickCount = 0;
-        source.excusedTickCount = 0;
-        replaceSource(source, stalled);
-      }
+      replaceSource(source, stalled);
     }
     stallTimeoutTicks = stalled.isEmpty()
         ? Math.max(MIN_STALL_TIMEOUT_TICKS, stallTimeoutTicks * STALL_TIMEOUT_DECAY)
         : Math.min(MAX_STALL_TIMEOUT_TICKS, stallTimeoutTicks * 2);
   }
 
-  /** If many peers stall together, the cause is probably this receiver's own link. */
-  private boolean mayReplaceStalled(StripeSource source) {
-    return source.isReplica || countFallbackSlots() < MAX_FALLBACK_SLOT_COUNT
-        || source.stalledTickCount >= MAX_SHARED_DELAY_TICKS;
-  }
-
-  private double getStallTimeoutTicks(StripeSource source) {
-    return source.isReplica ? stallTimeoutTicks : Math.min(2 * stallTimeoutTicks, MAX_PEER_STALL_TIMEOUT_TICKS);
+  /** The reference is the median, because the receiver's own slots run far ahead whenever it is behind. */
+  private void replaceLatePeers(long frontierOffset) {
+    long[] offsets = sources.values().stream().filter(source -> source.slotMask != 0)
+        .mapToLong(StripeSource::getOffset).sorted().toArray();
+    double timeoutTicks = Math.max(isFarBehind ? LONG_PEER_TIMEOUT_TICKS : PEER_TIMEOUT_TICKS, 2 * transferTicks);
+    List<StripeSource> latePeers = new ArrayList<>();
+    for (StripeSource peer : sources.values()) {
+      if (!peer.isReplica && peer.slotMask != 0) {
+        peer.pursueOffset(offsets[offsets.length / 2], frontierOffset);
+        if (peer.hasMissedOffset(timeoutTicks * peer.share.hopCount(), frontierOffset)
+            || peer.stalledTickCount >= timeoutTicks + LONG_PEER_TIMEOUT_TICKS) {
+          latePeers.add(peer);
+        }
+      }
+    }
+    latePeers.forEach(peer -> replaceSource(peer, latePeers));
   }
 
   private StripeSource findFastestReplica() {
@@ -231,19 +234,6 @@ public final class StripeScheduler<K> {
             .thenComparing(this::isBackingOff)
             .thenComparingDouble(replica -> replica.lagTicks).thenComparingInt(StripeSource::countSlots))
         .orElseThrow();
-  }
-
-  /**
-   * A full window stops all other sources, so a slow peer's lag does not grow. It is therefore judged by how long it
-   * has lagged, and not by how far.
-   */
-  private void replaceLaggingPeers() {
-    for (StripeSource peer : sources.values()) {
-      if (!peer.isReplica && peer.laggingTickCount >= getMaxInheritedDelayTicks()) {
-        peer.laggingTickCount = 0;
-        replaceSource(peer, List.of(peer));
-      }
-    }
   }
 
   private void isolateRootSlots(StripeSource fastest) {
@@ -265,6 +255,10 @@ public final class StripeScheduler<K> {
         .filter(source -> source.slotMask != 0 && !hasRootSlots(source) && tick >= source.nextReductionTick
             && isLagging(source, fastest))
         .max(Comparator.comparingDouble(source -> source.lagTicks)).ifPresent(slowest -> {
+          if (hasLongQueue(slowest, fastest)) {
+            replaceSource(slowest, List.of(slowest));
+            return;
+          }
           double fraction = slowest.isCongested && slowest.lagTicks >= OVERLOAD_LAG_TICKS
               ? Math.min(slowest.speedDeficit + DRAIN_FRACTION, MAX_MOVED_FRACTION)
               : 0;
@@ -275,16 +269,21 @@ public final class StripeScheduler<K> {
         });
   }
 
+  /** Returns whether even a few slots would wait behind the replica's queue until the others have filled the window. */
+  private boolean hasLongQueue(StripeSource replica, StripeSource fastest) {
+    return replica.isCongested && replica.speedDeficit > LONG_QUEUE_SPEED_DEFICIT
+        && replica.lagTicks >= Math.max(LONG_QUEUE_LAG_TICKS, 4 * transferTicks)
+        && replica.lagTicks > LONG_QUEUE_LAG_FACTOR * fastest.lagTicks;
+  }
+
   private StripeSource selectTarget(StripeSource fastest) {
     return streamReplicas()
         .filter(replica -> !isBackingOff(replica) && !hasRootSlots(replica) && !isLagging(replica, fastest))
         .min(Comparator.comparingInt(StripeSource::countSlots)).orElse(fastest);
   }
 
-  private boolean isLagging(StripeSource source, StripeSource fastest) {
-    double referenceTicks =
-        source.isReplica ? LAG_TOLERANCE_FACTOR * Math.max(fastest.lagTicks, medianLagTicks) : medianLagTicks;
-    return source.lagTicks > referenceTicks + getLagToleranceTicks(source);
+  private boolean isLagging(StripeSource replica, StripeSource fastest) {
+    return replica.lagTicks > LAG_TOLERANCE_FACTOR * Math.max(fastest.lagTicks, medianLagTicks) + LAG_TOLERANCE_TICKS;
   }
 
   private double computeMedianLagTicks() {
@@ -304,18 +303,15 @@ public final class StripeScheduler<K> {
     } else if (peer.scannedOffset < intervalStartOffset) {
       peer.trialSlotMask = 0;
       peer.startBackoff(tick);
-    } else if (tick - peer.trialStartTick >= TRIAL_TICKS) {
+    } else if (tick - peer.trialStartTick >= Math.max(MIN_TRIAL_TICKS, peer.backoffTicks)) {
       moveSlots(peer.trialSlotMask, peer);
       peer.trialSlotMask = 0;
     }
   }
 
-  private static double getLagToleranceTicks(StripeSource source) {
-    return source.isReplica ? REPLICA_LAG_TOLERANCE_TICKS : PEER_LAG_TOLERANCE_TICKS * source.share.hopCount();
-  }
-
   /** A backup may be late only with the slots that it has taken over, so it loses those first. */
   private void replaceSource(StripeSource source, List<StripeSource> excluded) {
+    source.resetDelay();
     long backupSlotMask = source.slotMask & source.share.backupSlotMask();
     if (backupSlotMask != 0) {
       moveToReplicas(backupSlotMask, excluded);
@@ -344,19 +340,13 @@ public final class StripeScheduler<K> {
   private void moveSlots(long slotMask, StripeSource target) {
     sources.values().forEach(source -> source.slotMask &= ~slotMask);
     target.slotMask |= slotMask;
+    if (slotMask != 0) {
+      target.resetTarget();
+    }
   }
 
   private boolean isBackingOff(StripeSource source) {
     return tick < source.backoffEndTick;
-  }
-
-  private int getMaxInheritedDelayTicks() {
-    return isFarBehind || countFallbackSlots() >= MAX_FALLBACK_SLOT_COUNT ? MAX_SHARED_DELAY_TICKS
-        : MAX_INHERITED_DELAY_TICKS;
-  }
-
-  private int countFallbackSlots() {
-    return sources.values().stream().mapToInt(StripeSource::countLostSlots).sum();
   }
 
   private int countReplicaSlots() {

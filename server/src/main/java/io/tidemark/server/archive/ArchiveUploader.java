@@ -174,6 +174,8 @@ final class ArchiveUploader {
     private CompletableFuture<Boolean> readBlock(EntryObjectBuilder builder) {
       CompletableFuture<Boolean> hasMore = new CompletableFuture<>();
       ReadTarget target = new ReadTarget(ReadTarget.Key.INDEX, nextIndex);
+      boolean isCached = replica.getRaft().isCached(target);
+      long startNanos = replica.getNanoTime();
       replica.getRaft().readVisibleEntries(target, EntryObjectBuilder.BLOCK_BYTES, entries -> {
         List<Entry> requested = entries.stream().takeWhile(entry -> entry.getIndex() <= request.lastIndex()).toList();
         if (requested.isEmpty()) {
@@ -181,7 +183,11 @@ final class ArchiveUploader {
         } else {
           builder.addBlock(requested);
           nextIndex += requested.size();
-          hasMore.complete(!builder.isFull() && nextIndex <= request.lastIndex());
+          long nowNanos = replica.getNanoTime();
+          long delayNanos = isCached ? 0
+              : replica.context().catchUpBudget().chargeRead(Entry.sumSizes(entries), nowNanos - startNanos, nowNanos);
+          replica.scheduleTask(delayNanos,
+              () -> hasMore.complete(!builder.isFull() && nextIndex <= request.lastIndex()));
         }
       });
       return hasMore;

@@ -51,6 +51,8 @@ public final class Catalog {
 
   private final CommandDeduplicationTable commands = new CommandDeduplicationTable(REMEMBERED_COMMAND_COUNT);
   private final Map<Integer, NodeEntry> nodesById = new TreeMap<>();
+  /** The same entries, since every record about a log looks up each of its hosts twice. */
+  private final Map<Integer, NodeEntry> nodeIndex = new HashMap<>();
   private final Map<Integer, Integer> replicaCountsByNodeId = new HashMap<>();
   private final NavigableMap<Long, LogMetadata> logsById = new TreeMap<>();
   /** By the name without a partition index, and then by that index. */
@@ -58,6 +60,7 @@ public final class Catalog {
   private final SequencedSet<Long> deletedLogIds = new LinkedHashSet<>();
   /** The highest end offset of the removed logs of each name, if it is positive. Empty before format 3. */
   private final Map<String, Long> endOffsetsByName = new TreeMap<>();
+  private final SharedValues sharedValues = new SharedValues();
   private String clusterUuid = "";
   private volatile long nextOffset;
   private long controllerEpoch;
@@ -106,7 +109,7 @@ public final class Catalog {
   }
 
   public Optional<NodeEntry> findNode(int nodeId) {
-    return Optional.ofNullable(nodesById.get(nodeId));
+    return Optional.ofNullable(nodeIndex.get(nodeId));
   }
 
   /** Returns the number of logs that the node hosts, those that move to or from it included. */
@@ -194,6 +197,7 @@ public final class Catalog {
     List.copyOf(logsById.keySet()).forEach(this::removeLog);
     changes.nodeIds().addAll(nodesById.keySet());
     nodesById.clear();
+    nodeIndex.clear();
     image.nodes().forEach(this::putNode);
     formatVersion = FormatVersion.fromField(image.formatVersion());
     image.logs().forEach(this::putLog);
@@ -374,6 +378,7 @@ public final class Catalog {
 
   private void putNode(NodeEntry entry) {
     nodesById.put(entry.getNodeId(), entry);
+    nodeIndex.put(entry.getNodeId(), entry);
     changes.nodeIds().add(entry.getNodeId());
   }
 
@@ -390,7 +395,7 @@ public final class Catalog {
   }
 
   private void putLog(LogMetadata changed) {
-    LogMetadata log = addVoterCapacities(changed);
+    LogMetadata log = sharedValues.shareValues(addVoterCapacities(changed));
     removeLog(log.getLogId());
     logsById.put(log.getLogId(), log);
     partitionsByName.computeIfAbsent(Partitions.getLogName(log.getName()), _ -> new TreeMap<>())

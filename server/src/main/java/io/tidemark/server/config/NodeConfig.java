@@ -39,7 +39,7 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     Optional<Path> markerDirectory, long diskCapacityBytes,
     int eventLoopCount, Duration heartbeatInterval, Duration electionTimeout, Duration leaderStallTimeout,
     long tailCacheBytes, long maxUnflushedBytes, long catchUpBytesPerSecond, boolean limitReaders,
-    long scrubBytesPerSecond, boolean directIo, boolean reuseSegments,
+    long scrubBytesPerSecond, boolean directIo, boolean asyncWrites, boolean reuseSegments,
     SharedFlushOptions.Mode sharedFlush, long sharedSegmentBytes, RelayMode rackRelay, CoalescingMode coalescing,
     boolean busyPolling,
     ControllerConfig controller, ArchiveConfig archive, Optional<Duration> trustDisksAfter,

@@ -68,6 +68,7 @@ final class NodeConfigParser {
         parseValue(NodeSetting.LIMIT_READERS, SettingValues::parseBoolean),
         parseValue(NodeSetting.SCRUB_BYTES_PER_SECOND, Units::parseSize),
         parseValue(NodeSetting.DIRECT_IO, SettingValues::parseBoolean),
+        parseValue(NodeSetting.ASYNC_WRITES, SettingValues::parseBoolean),
         parseValue(NodeSetting.REUSE_SEGMENTS, SettingValues::parseBoolean),
         parseValue(NodeSetting.SHARED_FLUSH, text -> SettingValues.parseMode(text, SharedFlushOptions.Mode.values())),
         parseValue(NodeSetting.SHARED_SEGMENT_BYTES, Units::parseSize),

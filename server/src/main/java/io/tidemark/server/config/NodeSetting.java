@@ -36,6 +36,12 @@ public enum NodeSetting {
   LIMIT_READERS("true"),
   SCRUB_BYTES_PER_SECOND("8MiB"),
   DIRECT_IO("true"),
+  /**
+   * Lets a log's event loop submit its writes to io_uring and receive their results, which saves two thread wakeups for
+   * each. It is off because it did not clearly lower the latency or the machine's CPU time on a disk without forced
+   * unit access, and many containers forbid it. Try it on NVMe disks. See journal/decisions/176-async-writes.md.
+   */
+  ASYNC_WRITES("false"),
   REUSE_SEGMENTS("true"),
   REPAIR_DELAY("10m"),
   RACK_REPAIR_DELAY("2h"),

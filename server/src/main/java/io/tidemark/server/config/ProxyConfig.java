@@ -17,13 +17,14 @@ import java.util.Optional;
  * @param clusterId the only cluster to serve, or empty for that of the bootstrap nodes
  * @param address where readers and other proxies reach it
  * @param httpAddress where HTTP readers reach it. It listens on that port of the host of {@code listenAddress}
+ * @param kafkaAddress the same for Kafka consumers
  * @param tailCacheBytes the memory for the newest records of all logs together
  */
 public record ProxyConfig(String clusterId, List<Address> bootstrap, Address address, Address listenAddress,
-    Optional<Address> httpAddress,
+    Optional<Address> httpAddress, Optional<Address> kafkaAddress,
     String rack, int eventLoopCount, long tailCacheBytes, SecurityConfig security) {
   private static final List<String> KEYS = List.of("bootstrap", "address", "rack", "listen-address", "http-address",
-      "cluster-id",
+      "kafka-address", "cluster-id",
       "event-loops", "tail-cache-bytes", "tls-ca-file", "tls-certificate-file", "tls-key-file", "accept-common-names",
       "max-connections", "authentication-timeout", "insecure");
   /** They fit the memory of conf/proxy-jvm.options. */
@@ -62,6 +63,7 @@ public record ProxyConfig(String clusterId, List<Address> bootstrap, Address add
     return new ProxyConfig(clusterId,
         parser.parseValue("bootstrap", null, text -> Arrays.stream(text.split(",")).map(Address::parse).toList()),
         address, listenAddress, parser.parseValue(NodeSetting.HTTP_ADDRESS, SettingValues::parseOptionalAddress),
+        parser.parseValue(NodeSetting.KAFKA_ADDRESS, SettingValues::parseOptionalAddress),
         parser.parseValue("rack", null, text -> Names.requireValidName("rack", text)),
         parser.parseValue(NodeSetting.EVENT_LOOPS, text -> SettingValues.parseInteger(text, MAX_EVENT_LOOPS)),
         parser.parseValue(NodeSetting.TAIL_CACHE_BYTES, text -> SettingValues.parseSize(text, MIN_CACHE_BYTES)),

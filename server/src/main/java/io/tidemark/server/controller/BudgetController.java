@@ -36,6 +36,9 @@ final class BudgetController {
   private static final long INTERVAL_PER_LOG_NANOS = TimeUnit.MICROSECONDS.toNanos(100);
   /** While a creation waits, rounds follow this much faster. */
   private static final int URGENCY_FACTOR = 5;
+  private static final int MAX_LOG_VISITS_PER_REPORT = 8;
+  /** Fewer routine reports get their round after this many of the usual intervals. */
+  private static final int ROUTINE_DELAY_FACTOR = 30;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final int MAX_CALL_COUNT = 250;
   /** A log that has not reported to a new controller within this time is asked for its use. */
@@ -57,6 +60,7 @@ final class BudgetController {
   private long dueNanos;
   private boolean dividedInBurst;
   private int callCount;
+  private int routineReportCount;
   private boolean hasSkippedCalls;
   private boolean reportsOverdue;
 
@@ -86,15 +90,32 @@ final class BudgetController {
   }
 
   void requestDivision() {
-    long now = context.eventLoop.getNanoTime();
     long intervalNanos = Math.max(MIN_INTERVAL_NANOS, logs.getAll().size() * INTERVAL_PER_LOG_NANOS);
-    long newDueNanos = lastRoundNanos + intervalNanos / (reservations.hasWaitingRequests() ? URGENCY_FACTOR : 1);
+    scheduleRound(lastRoundNanos + intervalNanos / (reservations.hasWaitingRequests() ? URGENCY_FACTOR : 1));
+  }
+
+  /** Does nothing if a round is due earlier. */
+  private void scheduleRound(long newDueNanos) {
+    long now = context.eventLoop.getNanoTime();
     if (timer == null || newDueNanos - dueNanos < 0) {
       if (timer != null) {
         timer.cancel();
       }
       dueNanos = newDueNanos;
       timer = context.eventLoop.schedule(Math.max(0, dueNanos - now), () -> context.runGuarded(this::runRound));
+    }
+  }
+
+  /**
+   * A round visits every log, so in a large cluster it follows routine reports only once they number a fixed share of
+   * the logs. The work for each is then constant.
+   */
+  void countRoutineReport() {
+    int logCount = logs.getAll().size();
+    if (++routineReportCount * MAX_LOG_VISITS_PER_REPORT >= logCount) {
+      requestDivision();
+    } else if (routineReportCount == 1) {
+      scheduleRound(context.eventLoop.getNanoTime() + INTERVAL_PER_LOG_NANOS * logCount * ROUTINE_DELAY_FACTOR);
     }
   }
 
@@ -111,6 +132,7 @@ final class BudgetController {
 
   private void runRound() {
     timer = null;
+    routineReportCount = 0;
     previousRoundNanos = lastRoundNanos;
     lastRoundNanos = context.eventLoop.getNanoTime();
     dividedInBurst = reservations.isInBurst(lastRoundNanos);

@@ -43,7 +43,9 @@ final class CatalogCompactor {
           snapshotOffset =
               ((SnapshotResponse.SnapshotList) response).snapshots().stream().mapToLong(SnapshotInfo::offset).max()
                   .orElse(0);
-          return isSnapshotDue() ? publishAndTrim(location) : CompletableFuture.completedFuture(Response.DONE);
+          return isSnapshotDue()
+              ? context.metadataLog.createSnapshot().thenCompose(state -> publishAndTrim(location, state))
+              : CompletableFuture.completedFuture(Response.DONE);
         }), response -> {
           if (response instanceof Failure failure) {
             LOGGER.warn("cannot compact the metadata log, retrying: {}", failure.message());
@@ -59,10 +61,10 @@ final class CatalogCompactor {
         context.catalog.getEntryCount());
   }
 
-  private CompletableFuture<Response> publishAndTrim(Response.LogLocation location) {
+  private CompletableFuture<Response> publishAndTrim(Response.LogLocation location, MetadataSnapshot state) {
     long previousOffset = snapshotOffset;
-    byte[] content = MetadataSnapshot.CODEC.encode(context.metadataLog.createSnapshot());
-    var begin = new SnapshotCommand.BeginSnapshot(context.catalog.getNextOffset(), SNAPSHOT_KIND, content.length);
+    byte[] content = MetadataSnapshot.CODEC.encode(state);
+    var begin = new SnapshotCommand.BeginSnapshot(state.catalog().nextOffset(), SNAPSHOT_KIND, content.length);
     return new SnapshotUpload(context.client, location, begin,
         (position, chunk) -> System.arraycopy(content, (int) position, chunk, 0, chunk.length), context.eventLoop)
         .start().thenCompose(snapshot -> {

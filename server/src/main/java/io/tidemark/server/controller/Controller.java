@@ -10,10 +10,8 @@ import io.tidemark.server.catalog.Catalog;
 import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.catalog.LogMetadata;
 import io.tidemark.server.catalog.MetadataLogDefinition;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,27 +71,13 @@ final class Controller {
         context.layout.getMemberCount(), logs.getAll().size());
   }
 
-  /**
-   * Loads the catalog, which must include this controller's first record, whose offset plus 1 is {@code epoch}. The
-   * logs are loaded on {@code computeExecutor}, and nothing else uses the context's layout until then. On the event
-   * loop, one task would delay the metadata log's heartbeats, and many would each wait behind the requests of all
-   * nodes.
-   */
-  static CompletableFuture<Controller> startController(ControllerContext context, long epoch,
-      Executor computeExecutor) {
+  /** Loads the catalog, which must include this controller's first record, whose offset plus 1 is {@code epoch}. */
+  static Controller startController(ControllerContext context, long epoch) {
+    requireCurrent(context, epoch);
     NodeRegistry nodes = new NodeRegistry(context);
     TrackedLogs logs = new TrackedLogs(context);
-    List<LogMetadata> entries = List.copyOf(context.catalog.getLogs());
-    // Unlike thenApplyAsync, whenCompleteAsync also passes a failure on through the event loop.
-    CompletableFuture<Void> loaded = CompletableFuture.runAsync(() -> entries.forEach(logs::putLog), computeExecutor)
-        .whenCompleteAsync((_, _) -> {}, context.eventLoop);
-    return loaded.thenApply(_ -> {
-      requireCurrent(context, epoch);
-      // A deletion is the only change of a log that is recorded without the controller.
-      entries.stream().map(LogMetadata::getLogId).filter(logId -> context.catalog.findById(logId).isEmpty())
-          .forEach(logs::removeLog);
-      return new Controller(context, epoch, nodes, logs);
-    });
+    context.catalog.getLogs().forEach(logs::putLog);
+    return new Controller(context, epoch, nodes, logs);
   }
 
   private static void requireCurrent(ControllerContext context, long epoch) {
@@ -192,6 +176,11 @@ final class Controller {
         logs.findLog(report.logId()).ifPresent(log -> {
           identityRecorder.checkFencingToken(report.usage().fencingToken());
           log.recordLeader(request.leaderId(), report.term());
+          if (log.isRoutineReport(report.usage())) {
+            budgets.countRoutineReport();
+          } else {
+            budgets.requestDivision();
+          }
           if (report.term() >= log.getTerm()) {
             logs.recordUsage(log, report.usage(), false);
           }
@@ -200,7 +189,6 @@ final class Controller {
           }
         });
       }
-      budgets.requestDivision();
       leaders.markOutdated();
     });
     return Response.DONE;

@@ -16,7 +16,6 @@ import io.tidemark.server.cluster.ClusterClock;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
-import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -28,7 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * What the parts of one controller share. Everything runs on the metadata log's event loop.
+ * What the parts of one controller share. Everything but the constructor and {@link #isClosed} runs on the
+ * controller's own event loop, so that its long tasks delay no replica and no heartbeat.
  *
  * <p>
  * The controller writes through a named session, and opening that session fences every earlier controller. Once its
@@ -47,7 +47,7 @@ final class ControllerContext {
   final ClusterClock clock;
   final AsyncClient client;
   final EventLoop eventLoop;
-  final MetadataLog metadataLog;
+  final CatalogMirror metadataLog;
   final Catalog catalog;
   final int ownFormatVersion;
   final EventLoopContext loop;
@@ -56,19 +56,19 @@ final class ControllerContext {
   final ClusterLayout layout = new ClusterLayout();
   final UnrecordedMoves unrecordedMoves = new UnrecordedMoves();
   private @Nullable AsyncSession session;
-  private boolean closed;
+  private volatile boolean closed;
 
-  ControllerContext(ReplicaManager replicas, MetadataLog metadataLog, int ownFormatVersion) {
+  ControllerContext(ReplicaManager replicas, CatalogMirror metadataLog, EventLoopContext loop, int ownFormatVersion) {
     this.ownFormatVersion = ownFormatVersion;
     this.metadataLog = metadataLog;
     config = replicas.getConfig();
     nodeDirectory = replicas.getNodeDirectory();
     clock = replicas.getClock();
-    loop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID);
+    this.loop = loop;
     client = loop.client();
     eventLoop = client.getEventLoop();
     catalog = metadataLog.getCatalog();
-    logIdBase = LogDescriptor.drawIdBase(loop.random());
+    logIdBase = LogDescriptor.drawIdBase(replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID).random());
   }
 
   /** Fences the earlier controllers, and returns this one's epoch. */

@@ -8,14 +8,13 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ControllerRequest;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.runtime.NodeEnvironment;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,30 +25,52 @@ import org.slf4j.LoggerFactory;
 public final class ControllerHost {
   private static final Logger LOGGER = LoggerFactory.getLogger(ControllerHost.class);
 
-  private record Run(long term, ControllerContext context, CompletableFuture<Controller> started) {}
+  private record Run(long term, ControllerContext context, CompletableFuture<Controller> started) {
+    void runWithController(Consumer<Controller> task) {
+      if (started.state() == Future.State.SUCCESS) {
+        context.runGuarded(() -> task.accept(started.resultNow()));
+      }
+    }
+
+    void stopController() {
+      context.metadataLog.detach();
+      context.eventLoop.execute(() -> {
+        context.close();
+        started.thenAccept(Controller::close);
+      });
+    }
+  }
 
   private final ReplicaManager replicas;
   private final MetadataLog metadataLog;
-  private final Executor computeExecutor;
   private final int formatVersion;
+  /** Created when this node first leads. */
+  private @Nullable EventLoopContext controllerLoop;
   private @Nullable Run run;
   private boolean closed;
 
   public ControllerHost(ReplicaManager replicas, MetadataLog metadataLog, NodeEnvironment environment) {
     this.replicas = replicas;
     this.metadataLog = metadataLog;
-    computeExecutor = environment.computeExecutor();
     formatVersion = environment.formatVersion();
   }
 
   /** Call it a few times a second. */
   public void onTick() {
     updateRun();
-    withController(Controller::onTick);
+    Run current = run;
+    if (current != null) {
+      current.context().metadataLog.refreshLocation();
+      current.context().eventLoop.execute(() -> current.runWithController(Controller::onTick));
+    }
   }
 
-  public void onCatalogChanged(Catalog.Changes changes) {
-    withController(controller -> controller.onCatalogChanged(changes));
+  public void onCatalogChanged() {
+    Run current = run;
+    if (current != null) {
+      current.context().metadataLog
+          .sendUpdates(changes -> current.runWithController(controller -> controller.onCatalogChanged(changes)));
+    }
   }
 
   public CompletableFuture<Response> handleRequest(ControllerRequest request) {
@@ -60,43 +81,53 @@ public final class ControllerHost {
           .orElse(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
               "node " + replicas.getConfig().nodeId() + " does not run the metadata log")));
     }
-    return current.started().thenCompose(controller -> controller.handleRequest(request));
+    return current.started().thenComposeAsync(controller -> controller.handleRequest(request),
+        current.context().eventLoop);
   }
 
   public void close() {
     closed = true;
     updateRun();
+    if (controllerLoop != null) {
+      controllerLoop.client().close();
+    }
   }
 
   private void updateRun() {
     long term = findMetadataReplica().map(Replica::getRaft).filter(raft -> !closed && raft.getLeader() != null)
         .map(RaftReplica::getTerm).orElse(0L);
     if (run != null && (run.term() != term || run.context().isClosed())) {
-      run.context().close();
-      run.started().thenAccept(Controller::close);
+      run.stopController();
       run = null;
     }
     if (run == null && term > 0) {
-      ControllerContext context = new ControllerContext(replicas, metadataLog, formatVersion);
-      run = new Run(term, context, context.openSession()
-          .thenCompose(epoch -> Controller.startController(context, epoch, computeExecutor))
-          .exceptionally(error -> {
-            if (Failures.unwrapFailure(error).code() == ErrorCode.INTERNAL_ERROR) {
-              LOGGER.error("the controller failed and starts over", error);
-            } else if (!context.isClosed()) {
-              LOGGER.warn("the controller cannot start, retrying: {}", error.toString());
-            }
-            context.close();
-            throw ControllerContext.createClosedException();
-          }));
+      run = startRun(term);
     }
   }
 
-  private void withController(Consumer<Controller> task) {
-    Run current = run;
-    if (current != null && current.started().state() == Future.State.SUCCESS) {
-      current.context().runGuarded(() -> task.accept(current.started().resultNow()));
+  private Run startRun(long term) {
+    EventLoopContext metadataLoop = replicas.getLoopContext(LogDescriptor.METADATA_LOG_ID);
+    if (controllerLoop == null) {
+      controllerLoop = metadataLoop.createPrivateContext(replicas.getClock());
     }
+    var context = new ControllerContext(replicas,
+        new CatalogMirror(metadataLog, metadataLoop, controllerLoop.eventLoop()), controllerLoop, formatVersion);
+    CompletableFuture<Controller> started = new CompletableFuture<>();
+    context.eventLoop.execute(() -> context.openSession().thenApply(epoch -> Controller.startController(context, epoch))
+        .whenComplete((controller, error) -> {
+          if (error == null) {
+            started.complete(controller);
+            return;
+          }
+          if (Failures.unwrapFailure(error).code() == ErrorCode.INTERNAL_ERROR) {
+            LOGGER.error("the controller failed and starts over", error);
+          } else if (!context.isClosed()) {
+            LOGGER.warn("the controller cannot start, retrying: {}", error.toString());
+          }
+          context.close();
+          started.completeExceptionally(ControllerContext.createClosedException());
+        }));
+    return new Run(term, context, started);
   }
 
   private Optional<Replica> findMetadataReplica() {

@@ -4,7 +4,6 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.server.catalog.LogMetadata;
-import io.tidemark.server.metadata.LogRemoval;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Set;
@@ -42,7 +41,7 @@ final class DeletionFinisher {
       if (!(response instanceof RetentionResponse.Usage usage)) {
         scheduleRemoval(log.logId());
       } else if (usage.deleted()) {
-        new LogRemoval(context.nodeDirectory, context.client, context.metadataLog).removeLog(entry)
+        context.metadataLog.removeLog(entry)
             .whenComplete((_, _) -> scheduleRemoval(log.logId()));
       } else {
         deletedLogIds.remove(log.logId());

@@ -17,8 +17,8 @@ import java.util.concurrent.CompletableFuture;
 public final class LogCreator {
 
   /**
-   * Placement runs on the metadata log's event loop. Thousands of creations at once would delay its heartbeats beyond
-   * the election timeout, and their retries would do the same to every successor.
+   * Thousands of creations at once would delay the controller's probes and reports beyond their timeouts, and their
+   * retries would do the same to every successor.
    */
   public static final int MAX_ACTIVE_COUNT = 64;
 

@@ -162,6 +162,21 @@ final class TrackedLog {
     unconfirmedBytes = Math.max(unconfirmedBytes, command.budgetBytes());
   }
 
+  /**
+   * Returns whether {@code reported} can wait for a later division: it changes only figures of a log that has its
+   * budget and is far from any threshold that a larger one would avoid.
+   */
+  boolean isRoutineReport(RetentionResponse.Usage reported) {
+    long budgetBytes = reported.budgetBytes();
+    boolean hasRoom = reported.maxBytes() > 0
+        ? budgetBytes == reported.maxBytes()
+        : SpaceDivision.hasAmpleRoom(budgetBytes, reported.usedBytes(), reported.appendBytesPerSecond());
+    return hasRoom && !isUnavailable() && budgetBytes == usage.budgetBytes() && reported.maxBytes() == usage.maxBytes()
+        && reported.fencingToken() == usage.fencingToken() && reported.uncountedBytes() == usage.uncountedBytes()
+        && reported.requestedBytes() == 0 && usage.requestedBytes() == 0
+        && Math.max(reported.usedBytes(), usage.usedBytes()) <= budgetBytes;
+  }
+
   /** Reports and answers overtake each other, so one that precedes a known change of the budget is dropped. */
   void recordUsage(RetentionResponse.Usage reported, boolean isAnswer, long nanoTime) {
     if (reported.fencingToken() < usage.fencingToken()) {

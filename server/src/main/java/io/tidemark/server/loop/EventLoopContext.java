@@ -28,6 +28,7 @@ public final class EventLoopContext {
   public static final String NODE_ACTOR_PREFIX = "node:";
 
   private final NodeConfig config;
+  private final Network network;
   private final NodeDirectory nodeDirectory;
   private final EventLoop eventLoop;
   private final SplittableRandom random;
@@ -40,18 +41,33 @@ public final class EventLoopContext {
 
   EventLoopContext(NodeConfig config, NodeEnvironment environment, NodeDirectory nodeDirectory, ClusterClock clock,
       int eventLoopIndex) {
+    this(config, environment.network(), nodeDirectory, clock, environment.network().getEventLoops().get(eventLoopIndex),
+        eventLoopIndex, environment.random().nextLong());
+  }
+
+  private EventLoopContext(NodeConfig config, Network network, NodeDirectory nodeDirectory, ClusterClock clock,
+      EventLoop eventLoop, int eventLoopIndex, long seed) {
     this.config = config;
+    this.network = network;
     this.nodeDirectory = nodeDirectory;
-    Network network = environment.network();
-    eventLoop = network.getEventLoops().get(eventLoopIndex);
+    this.eventLoop = eventLoop;
     coalescing = new CoalescingPolicy(config.coalescing(), eventLoop::setMinIterationInterval);
     campaignLimiter = new CampaignLimiter(eventLoop::getNanoTime, config.getTimeouts().getElectionTimeoutNanos());
-    random = new SplittableRandom(environment.random().nextLong());
+    random = new SplittableRandom(seed);
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack()).useProxies(false)
         .actor(NODE_ACTOR_PREFIX + config.nodeId()).build();
     client = new AsyncClient(network, eventLoop, List.of(config.getOwnNode().address()), options, random.split(),
         config::getDialAddress, new ClusterPin(config.clusterId(), nodeDirectory.getIdentity()::getUuid));
-    peerLinks = new PeerLinks(config, network, nodeDirectory, clock, eventLoopIndex);
+    peerLinks = new PeerLinks(config, network, nodeDirectory, clock, eventLoopIndex, coalescing);
+  }
+
+  /**
+   * Returns the context of a new event loop that runs no replica, and so must not use {@link #peerLinks}. The caller
+   * closes its client.
+   */
+  public EventLoopContext createPrivateContext(ClusterClock clock) {
+    return new EventLoopContext(config, network, nodeDirectory, clock, network.addPrivateEventLoop(), 0,
+        random.nextLong());
   }
 
   public int getNodeId() {

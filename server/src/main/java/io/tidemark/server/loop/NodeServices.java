@@ -7,7 +7,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.peer.PeerProbes;
 import io.tidemark.server.runtime.ArchiveResources;
-import io.tidemark.server.runtime.CatchUpBudget;
+import io.tidemark.server.runtime.BackgroundReadLimiter;
 import io.tidemark.server.runtime.FetchRanges;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.NodeResources;
@@ -22,7 +22,7 @@ import java.util.stream.IntStream;
  * @param serviceLoop the element of {@code loops} that runs the timers of these services and other node-wide tasks
  */
 public record NodeServices(List<EventLoopContext> loops, EventLoopContext serviceLoop, NodeDirectory nodeDirectory,
-    ClusterClock clock, PeerHealth peerHealth, NodeResources resources, CatchUpBudget catchUpBudget,
+    ClusterClock clock, PeerHealth peerHealth, NodeResources resources, BackgroundReadLimiter backgroundReads,
     ScrubScheduler scrubScheduler, FetchRanges fetchRanges, ArchiveResources archives, ProxyRegistry proxies) {
   public static NodeServices create(NodeConfig config, NodeEnvironment environment) {
     List<? extends EventLoop> eventLoops = environment.network().getEventLoops();
@@ -37,7 +37,8 @@ public record NodeServices(List<EventLoopContext> loops, EventLoopContext servic
             new PeerProbes(config.nodeId(), serviceLoop.client(), nodeDirectory));
     return new NodeServices(loops, serviceLoop, nodeDirectory, clock, peerHealth,
         new NodeResources(environment.limits(), timerLoop),
-        new CatchUpBudget(config.catchUpBytesPerSecond(), timerLoop.getNanoTime()), new ScrubScheduler(timerLoop),
+        new BackgroundReadLimiter(config.catchUpBytesPerSecond(), timerLoop.getNanoTime()),
+        new ScrubScheduler(timerLoop),
         new FetchRanges(), new ArchiveResources(config.archive(), environment),
         new ProxyRegistry(nodeDirectory.getIdentity(), timerLoop::getNanoTime));
   }

@@ -51,6 +51,7 @@ public final class MetadataLog implements SubscriptionListener {
   private final Consumer<Catalog.Changes> onChanged;
   private final Catalog catalog = new Catalog();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
+  private Consumer<Consumer<Catalog>> updateListener = _ -> {};
   private @Nullable AsyncSubscription subscription;
   private long leaderEpochId;
   private long openingEndOffset = Long.MAX_VALUE;
@@ -72,6 +73,11 @@ public final class MetadataLog implements SubscriptionListener {
     return catalog;
   }
 
+  /** Passes each later update of the catalog to {@code listener}, which can apply it to a copy on any thread. */
+  public void setUpdateListener(Consumer<Consumer<Catalog>> listener) {
+    updateListener = listener;
+  }
+
   public Response.LogLocation getLocation() {
     return locator.getDialedLocation();
   }
@@ -89,7 +95,7 @@ public final class MetadataLog implements SubscriptionListener {
   }
 
   void restoreSnapshot(MetadataSnapshot snapshot) {
-    catalog.restoreImage(snapshot.catalog());
+    updateCatalog(target -> target.restoreImage(snapshot.catalog()));
     accessStore.restorePolicy(snapshot.access());
     leaderEpochId = snapshot.leaderEpochId();
   }
@@ -182,7 +188,7 @@ public final class MetadataLog implements SubscriptionListener {
         if (record instanceof CatalogRecord.AccessChanged change) {
           accessStore.applyRecord(cursor.getOffset(), change.record());
         }
-        catalog.applyRecord(record);
+        updateCatalog(target -> target.applyRecord(record));
       }
     }
     Objects.requireNonNull(subscription).returnCredit(batches.readableBytes());
@@ -210,7 +216,7 @@ public final class MetadataLog implements SubscriptionListener {
   /** Only a restore, or trusting disks that had lost records, takes committed records from the log. */
   private void discardHistory() {
     LOGGER.warn("the metadata log has lost records that this node had read, so the node reads it again");
-    catalog.restoreImage(new Catalog().createImage());
+    updateCatalog(target -> target.restoreImage(new Catalog().createImage()));
     accessStore.discardHistory();
     leaderEpochId = 0;
     current = false;
@@ -233,6 +239,11 @@ public final class MetadataLog implements SubscriptionListener {
             subscribe();
           }
         }, client.getEventLoop());
+  }
+
+  private void updateCatalog(Consumer<Catalog> update) {
+    update.accept(catalog);
+    updateListener.accept(update);
   }
 
   private void publishChanges() {

@@ -41,7 +41,7 @@ public final class PeerLink implements ConnectionListener {
   private static final long PLAINTEXT_OFFLOAD_BYTES = 180_000_000;
 
   /** A link that sends this much between two receipts is busy for {@link #BUSY_NANOS}. */
-  private static final long BUSY_BYTES = 256 << 10;
+  private static final long BUSY_BYTES = 16 << 10;
   private static final long BUSY_NANOS = Duration.ofSeconds(15).toNanos();
 
   private final Network network;
@@ -51,6 +51,8 @@ public final class PeerLink implements ConnectionListener {
   private final PeerMessage.Hello hello;
   private final ClusterIdentity identity;
   private final ClusterClock clock;
+  private final MessageBatcher batcher;
+  private final QueueProbe queueProbe = new QueueProbe();
 
   private @Nullable Connection connection;
   private boolean closed;
@@ -71,12 +73,25 @@ public final class PeerLink implements ConnectionListener {
     this.eventLoop = eventLoop;
     this.addressLookup = addressLookup;
     this.hello = hello;
+    batcher = new MessageBatcher(eventLoop, network.getAllocator(), this::sendFrame);
     nextConnectNanos = eventLoop.getNanoTime();
     busyUntilNanos = nextConnectNanos;
   }
 
   /** Takes over one reference to each payload buffer. */
   public void send(PeerMessage message, List<ByteBuf> payload) {
+    batcher.sendBatch();
+    sendFrame(message, payload);
+  }
+
+  /** Like {@link #send}, but a small message shares a frame with the others of this iteration. Needs format 3. */
+  void sendInBatch(PeerMessage.Consensus envelope, List<ByteBuf> payload) {
+    if (!batcher.tryAddMessage(envelope, payload)) {
+      send(envelope, payload);
+    }
+  }
+
+  private void sendFrame(PeerMessage message, List<ByteBuf> payload) {
     long now = eventLoop.getNanoTime();
     if (connection != null && awaitingReceipt && now - receiptDeadlineNanos > 0) {
       reportFailure("it has confirmed no message for " + Units.formatDuration(Duration.ofNanos(RECEIPT_TIMEOUT_NANOS)));
@@ -91,6 +106,7 @@ public final class PeerLink implements ConnectionListener {
       awaitingReceipt = false;
       bytesSinceReceipt = 0;
       busyUntilNanos = now;
+      queueProbe.resetSamples(now);
       lastReceiptNanos = now - RECEIPT_INTERVAL_NANOS;
     }
     if (connection == null || connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
@@ -107,17 +123,22 @@ public final class PeerLink implements ConnectionListener {
     if (bytesSinceReceipt >= BUSY_BYTES) {
       busyUntilNanos = now + BUSY_NANOS;
     }
-    connection.send(0, message, payload);
+    boolean isProbed = message instanceof PeerMessage.ConsensusBatch && now - busyUntilNanos < 0;
+    connection.send(isProbed ? queueProbe.chooseRequestId(now) : 0, message, payload);
   }
 
-  /** Returns whether the link has recently been given so much payload that a message could wait behind it. */
+  /**
+   * Returns whether the link has recently been given so much payload that a message could wait behind it, and no
+   * receipt of a batch shows otherwise.
+   */
   boolean isBusy() {
-    return connection != null && eventLoop.getNanoTime() - busyUntilNanos < 0;
+    long now = eventLoop.getNanoTime();
+    return connection != null && now - busyUntilNanos < 0 && !queueProbe.isPrompt(now);
   }
 
   @Override
   public void onMessage(Connection source, long requestId, Message message, ByteBuf payload) {
-    eventLoop.dispatch(() -> handleMessage(source, message));
+    eventLoop.dispatch(() -> handleMessage(source, requestId, message));
   }
 
   @Override
@@ -125,9 +146,11 @@ public final class PeerLink implements ConnectionListener {
     eventLoop.dispatch(() -> handleClose(source, reason));
   }
 
-  private void handleMessage(Connection source, Message message) {
+  private void handleMessage(Connection source, long requestId, Message message) {
     if (message instanceof Failure failure) {
       reportFailure(Names.quote(failure.message()));
+    } else if (source.equals(connection) && requestId != 0) {
+      queueProbe.onReceipt(requestId, eventLoop.getNanoTime());
     } else if (source.equals(connection)) {
       lastReceiptNanos = eventLoop.getNanoTime();
       awaitingReceipt = false;
@@ -165,6 +188,7 @@ public final class PeerLink implements ConnectionListener {
   }
 
   public void close() {
+    batcher.sendBatch();
     closed = true;
     disconnect();
   }

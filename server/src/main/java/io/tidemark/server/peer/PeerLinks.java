@@ -7,6 +7,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.cluster.ClusterClock;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.transport.Network;
 import java.util.HashMap;
 import java.util.List;
@@ -24,12 +25,14 @@ public final class PeerLinks {
   private final NodeDirectory nodeDirectory;
   private final ClusterClock clock;
   private final int eventLoopIndex;
+  private final CoalescingPolicy coalescing;
   private final Map<Integer, PeerLink> dataLinks = new HashMap<>();
   private final Map<Integer, PeerLink> controlLinks = new HashMap<>();
   private boolean closed;
 
   public PeerLinks(NodeConfig config, Network network, NodeDirectory nodeDirectory, ClusterClock clock,
-      int eventLoopIndex) {
+      int eventLoopIndex, CoalescingPolicy coalescing) {
+    this.coalescing = coalescing;
     this.config = config;
     this.network = network;
     this.nodeDirectory = nodeDirectory;
@@ -61,6 +64,9 @@ public final class PeerLinks {
     }
     if (link == null) {
       payload.forEach(ByteBuf::release);
+    } else if (coalescing.isActive() && message instanceof PeerMessage.Consensus envelope
+        && nodeDirectory.getClusterFormat() >= FormatVersion.V3) {
+      link.sendInBatch(envelope, payload);
     } else {
       link.send(message, payload);
     }

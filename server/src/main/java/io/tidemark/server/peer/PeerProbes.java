@@ -58,26 +58,41 @@ public final class PeerProbes {
         () -> timeRequest(nodeId, new NodeRequest.DescribeNode(true), List::of, DISK_TIMEOUT)));
   }
 
-  /** Completes with the result of {@link #probeOwnLinks} on each node that answers, towards the others but this one. */
+  /**
+   * Completes with the result of {@link #probeOwnLinks} on each node that answers, towards the others but this one. Its
+   * own probe would delay its heartbeats, so this node counts as timed out unless another could be much faster.
+   */
   public CompletableFuture<Map<Integer, Long>> probeLinks(List<Integer> nodeIds, int requiredCount) {
-    return collectDurations(nodeIds, nodeIds.size(), nodeId -> {
-      var request = new NodeRequest.ProbeLinks(
-          nodeIds.stream().filter(peerId -> peerId != nodeId && peerId != ownNodeId).toList(), requiredCount);
-      CompletableFuture<Response> result =
-          nodeId == ownNodeId ? probeOwnLinks(request) : callNode(nodeId, request, List::of, REMOTE_PROBE_TIMEOUT);
-      return result.thenApply(response -> response instanceof StatusResponse.LinkProbe(long durationNanos)
-          ? OptionalLong.of(durationNanos)
-          : OptionalLong.empty());
+    List<Integer> peerIds = nodeIds.stream().filter(nodeId -> nodeId != ownNodeId).toList();
+    return collectDurations(peerIds, peerIds.size(), nodeId -> {
+      var request = new NodeRequest.ProbeLinks(peerIds.stream().filter(id -> id != nodeId).toList(), requiredCount);
+      return callNode(nodeId, request, List::of, REMOTE_PROBE_TIMEOUT)
+          .thenApply(response -> response instanceof StatusResponse.LinkProbe(long durationNanos)
+              ? OptionalLong.of(durationNanos)
+              : OptionalLong.empty());
+    }).thenCompose(durations -> {
+      CompletableFuture<Long> ownNanos =
+          LeadershipPolicy.findFasterNodes(durations, PING_TIMEOUT.toNanos(), 0).isEmpty()
+              ? CompletableFuture.completedFuture(PING_TIMEOUT.toNanos())
+              : timeOwnLinks(new NodeRequest.ProbeLinks(peerIds, requiredCount));
+      return ownNanos.thenApply(nanos -> {
+        durations.put(ownNodeId, nanos);
+        return durations;
+      });
     });
   }
 
   /** Answers {@code request}. Each peer gets two pings, of which the first opens the connection and its window. */
   public CompletableFuture<Response> probeOwnLinks(NodeRequest.ProbeLinks request) {
+    return timeOwnLinks(request).thenApply(StatusResponse.LinkProbe::new);
+  }
+
+  private CompletableFuture<Long> timeOwnLinks(NodeRequest.ProbeLinks request) {
     return collectDurations(request.peerIds(), request.requiredCount(),
         nodeId -> shareProbe(linkProbes, nodeId, LINK_LIFETIME_NANOS, () -> timePing(nodeId)
             .thenCompose(first -> first.isPresent() ? timePing(nodeId) : CompletableFuture.completedFuture(first))))
-        .thenApply(durations -> new StatusResponse.LinkProbe(durations.values().stream().sorted()
-            .skip(Math.max(0, request.requiredCount() - 1L)).findFirst().orElse(PING_TIMEOUT.toNanos())));
+        .thenApply(durations -> durations.values().stream().sorted()
+            .skip(Math.max(0, request.requiredCount() - 1L)).findFirst().orElse(PING_TIMEOUT.toNanos()));
   }
 
   /** Completes once {@code requiredCount} probes have succeeded, or all have ended. */

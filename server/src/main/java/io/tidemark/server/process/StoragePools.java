@@ -2,11 +2,14 @@ package io.tidemark.server.process;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.storage.fs.AsyncWriter;
 import io.tidemark.storage.fs.FreeSpaceMonitor;
 import io.tidemark.storage.fs.PacedDeleter;
 import io.tidemark.storage.fs.RealFileSystem;
 import io.tidemark.storage.io.StorageContext;
+import io.tidemark.transport.EventLoop;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedTransferQueue;
 import java.util.concurrent.ThreadFactory;
@@ -36,6 +39,7 @@ final class StoragePools implements AutoCloseable {
   private final ExecutorService readPool;
   private final String threadNamePrefix;
   private @Nullable PacedDeleter deleter;
+  private @Nullable IoUrings rings;
 
   StoragePools(String threadNamePrefix, Consumer<Throwable> onUncaughtException) {
     this.threadNamePrefix = threadNamePrefix;
@@ -47,9 +51,14 @@ final class StoragePools implements AutoCloseable {
   StorageContext createContext(NodeConfig config, ByteBufAllocator allocator, RandomGenerator random) {
     deleter = new PacedDeleter(config.dataDirectory(),
         new FreeSpaceMonitor(config.dataDirectory(), config.diskCapacityBytes()));
-    return new StorageContext(new RealFileSystem(config.directIo(), deleter), writePool, maintenancePool, readPool,
-        allocator,
-        random);
+    var fileSystem = new RealFileSystem(config.directIo(), deleter);
+    rings = new IoUrings(fileSystem);
+    return new StorageContext(fileSystem, writePool, maintenancePool, readPool, allocator, random);
+  }
+
+  /** Returns the writer for the context's files that belongs to {@code loop}, on which it is called. */
+  Optional<AsyncWriter> findAsyncWriter(EventLoop loop) {
+    return Objects.requireNonNull(rings).findWriter(loop);
   }
 
   /** Starts the thread that frees deleted files, once the node has locked the context's data directory. */
@@ -62,6 +71,9 @@ final class StoragePools implements AutoCloseable {
   public void close() {
     if (deleter != null) {
       deleter.close();
+    }
+    if (rings != null) {
+      rings.close();
     }
     writePool.shutdown();
     maintenancePool.shutdown();

@@ -94,7 +94,8 @@ final class Announcer {
     var search = new NodeRequest.DescribeCluster(Optional.of(new NodeRequest.ProxySearch(true, "")));
     client.callAnyNode(search, REQUEST_TIMEOUT).thenCompose(response -> {
       if (!(response instanceof ReadResponse.ProxyList)) {
-        throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "every node must run release 0.3.0 or later");
+        throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION,
+            "the cluster is still starting, or not every node runs release 0.3.0 or later");
       }
       return client.callAnyNode(new NodeRequest.DescribeCluster(), REQUEST_TIMEOUT);
     }).whenComplete((response, error) -> {

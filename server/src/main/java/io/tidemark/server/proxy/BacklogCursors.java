@@ -28,6 +28,8 @@ final class BacklogCursors {
   static final int WINDOW_BYTES = 2 << 20;
 
   private static final int MAX_CURSOR_COUNT = 12;
+  /** Readers that converge leave cursors behind, whose prefetched records a lagging proxy has no memory for. */
+  private static final int MAX_IDLE_CURSORS_PER_LOG = 4;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
@@ -90,8 +92,14 @@ final class BacklogCursors {
         idle.get().close();
       }
       Fetch fetch = queuedFetches.remove();
+      closeSurplusCursors(fetch.location().logId());
       startFetch(fetch, new Cursor(fetch.location(), fetch.offset(), fetch.leaderEpochId()));
     }
+  }
+
+  private void closeSurplusCursors(long logId) {
+    cursors.reversed().stream().filter(cursor -> cursor.logId == logId && cursor.waiters.isEmpty())
+        .skip(MAX_IDLE_CURSORS_PER_LOG).toList().forEach(Cursor::close);
   }
 
   private final class Cursor implements SubscriptionListener {

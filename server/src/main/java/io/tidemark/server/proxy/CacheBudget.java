@@ -13,7 +13,6 @@ final class CacheBudget {
   private final long capacityBytes;
   private final Deque<Entry> entries = new ArrayDeque<>();
   private long usedBytes;
-  private long reservedBytes;
 
   CacheBudget(long capacityBytes) {
     this.capacityBytes = capacityBytes;
@@ -23,26 +22,20 @@ final class CacheBudget {
   void addEntry(Object owner, int payloadBytes, Runnable evict) {
     entries.add(new Entry(owner, payloadBytes + ENTRY_OVERHEAD_BYTES, evict));
     usedBytes += payloadBytes + ENTRY_OVERHEAD_BYTES;
-    evictEntries();
+    while (usedBytes > capacityBytes) {
+      Entry oldest = entries.remove();
+      usedBytes -= oldest.sizeBytes();
+      oldest.evict().run();
+    }
   }
 
-  /** Takes memory for another use, or returns it. A third of the capacity is always left to the entries. */
-  void changeReservation(long changeBytes) {
-    reservedBytes += changeBytes;
-    evictEntries();
+  long getCapacityBytes() {
+    return capacityBytes;
   }
 
   /** Forgets the entries of an owner that releases them itself. */
   void removeEntries(Object owner) {
     entries.removeIf(entry -> entry.owner().equals(owner));
     usedBytes = entries.stream().mapToLong(Entry::sizeBytes).sum();
-  }
-
-  private void evictEntries() {
-    while (usedBytes > Math.max(capacityBytes - reservedBytes, capacityBytes / 3)) {
-      Entry oldest = entries.remove();
-      usedBytes -= oldest.sizeBytes();
-      oldest.evict().run();
-    }
   }
 }

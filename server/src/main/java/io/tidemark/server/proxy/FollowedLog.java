@@ -253,7 +253,8 @@ final class FollowedLog implements RecordSource {
   }
 
   private void openUpstream(ReadResponse.ReadState start) {
-    upstream = new UpstreamStream(context, location, start, fanOut, this::addChunk, this::close);
+    upstream =
+        new UpstreamStream(context, location, start, fanOut, this::getMinStripeOffset, this::addChunk, this::close);
   }
 
   private void addChunk(RecordChunk chunk) {

@@ -2,6 +2,7 @@ package io.tidemark.server.proxy;
 
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.Failures;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.NodeRequest;
@@ -30,6 +31,10 @@ final class FollowedLogs {
 
   /** Returns the log, after looking it up in the catalog if it is not followed yet. */
   CompletableFuture<FollowedLog> openLog(long logId) {
+    if (logId == LogDescriptor.METADATA_LOG_ID) {
+      return CompletableFuture.failedFuture(TidemarkException.of(ErrorCode.INVALID_ARGUMENT,
+          "a read proxy does not serve the metadata log; read it from a node"));
+    }
     FollowedLog log = logs.get(logId);
     if (log != null) {
       return CompletableFuture.completedFuture(log);
@@ -59,7 +64,7 @@ final class FollowedLogs {
             .toMillis(all.stream().mapToLong(log -> log.measureStalenessNanos(nowNanos)).max().orElse(0)),
         all.stream().sorted(Comparator.comparingInt(FollowedLog::getReaderCount).reversed())
             .limit(Limits.MAX_ANNOUNCED_LOG_COUNT).map(log -> log.getLocation().logId()).toList(),
-        context.config().httpAddress());
+        context.config().httpAddress(), context.config().kafkaAddress());
   }
 
   void onTick(long nowNanos) {

@@ -3,6 +3,7 @@ package io.tidemark.server.proxy;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.Units;
+import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.runtime.ResourceLimits;
@@ -12,6 +13,7 @@ import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.io.IOException;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -21,15 +23,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A process without a disk or a node id that serves subscriptions in place of the replicas. The first event loop
- * receives and caches all logs; every loop sends to its own readers.
+ * receives and caches all logs, and the others send to their readers. With two loops or fewer, all do.
  */
 public final class ReadProxy {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadProxy.class);
   /** A proxy has a seventh of a node's memory for readers, so far fewer paused ones use it up. */
   private static final int READ_STALL_SECONDS = 2;
   static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  /** Stripes from peers get five times this, which covers 0.5 s of a 150 MB/s log. */
-  private static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
+  /** Stripes from peers get four times this, which covers 0.4 s of a 150 MB/s log. */
+  static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
 
   private final ProxyContext context;
   private final AsyncClient backlogClient;
@@ -68,7 +70,9 @@ public final class ReadProxy {
           + " exceeds a third of the direct memory; lower it, or raise -XX:MaxDirectMemorySize");
     }
     var proxy = new ReadProxy(config, network, limits, random);
-    network.listen(config.listenAddress(), proxy::acceptConnection);
+    List<EventLoop> loops = network.getEventLoops();
+    network.listen(config.listenAddress(), loops.size() > 2 ? loops.subList(1, loops.size()) : loops,
+        proxy::acceptConnection);
     proxy.context.getEventLoop().execute(() -> {
       proxy.announcer.announceRepeatedly(proxy.logs::describeProxy);
       proxy.runTick();
@@ -79,6 +83,16 @@ public final class ReadProxy {
 
   public ProxySecurity getSecurity() {
     return security;
+  }
+
+  /** Returns a client with the proxy's own identity. */
+  public AsyncClient getClient() {
+    return context.client();
+  }
+
+  /** Returns the listener for an in-process connection of {@code reader}, whom the caller has authenticated. */
+  public ConnectionListener createReaderListener(Identity reader) {
+    return new ReaderConnection(context, logs, resources, security.openRights(reader));
   }
 
   public NodeResources getResources() {

@@ -1,41 +1,58 @@
 package io.tidemark.server.proxy;
 
+import io.tidemark.server.read.ReaderPositions;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
- * Returns the upstream credit of a chunk once the fastest reader has been sent it. A proxy that catches up faster than
- * its readers would push their records out of its cache, and have to fetch them again. The records wait at the peers
- * instead, for at most {@link #MAX_LAG_NANOS}. See journal/decisions/161-slow-hosts.md.
+ * Withholds upstream credit while more records would push those of the readers out of the cache. The records wait at
+ * the peers instead. A reader that misses the cache costs the replicas a copy of the stream, which they can afford for
+ * only a few proxies at a time. See journal/decisions/161-slow-hosts.md.
  */
 final class UpstreamPacer {
-  /** Below the time for which peers and replicas cache a log of 150 MB/s. */
-  private static final long MAX_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(1_500);
+  /**
+   * The lag that may be added by the slowest reader that advances, or by paused readers that no other is ahead of.
+   * Peers keep a log of 150 MB/s for longer.
+   */
+  private static final long MAX_ADDED_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(1_800);
+  /** The lag that the fastest reader may cause while it advances. A new reader at the end of the log waits for it. */
+  private static final long MAX_FASTEST_LAG_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  private record Chunk(long endOffset, int sizeBytes, long deadlineNanos) {}
+  private record Chunk(long endOffset, int sizeBytes, long appendNanos) {}
 
   /** The log grew to {@code endOffset} after {@code startNanos}. */
   private record Growth(long endOffset, long startNanos) {}
 
   private final EventLoop loop;
-  private final LongSupplier getMaxReaderOffset;
+  private final long maxUnreadBytes;
+  private final Supplier<ReaderPositions.Summary> summarizeReaders;
   private final IntConsumer returnCredit;
   private final Deque<Chunk> heldChunks = new ArrayDeque<>();
   /** Covers the offsets that are yet to be received. */
   private final Deque<Growth> growths = new ArrayDeque<>();
+  /** The newest chunks, whose credit is returned although no reader may have been sent them. */
+  private final Deque<Chunk> creditedChunks = new ArrayDeque<>();
+  private long creditedBytes;
   private long lastGrowthNanos;
+  /** The lag that the readers have not caused. */
+  private long baseLagNanos;
+  private long lastHoldNanos;
   private boolean pollScheduled;
 
-  UpstreamPacer(EventLoop loop, LongSupplier getMaxReaderOffset, IntConsumer returnCredit) {
+  /** {@code maxUnreadBytes} is how far the credit may be ahead of the readers. */
+  UpstreamPacer(EventLoop loop, long maxUnreadBytes, Supplier<ReaderPositions.Summary> summarizeReaders,
+      IntConsumer returnCredit) {
     this.loop = loop;
-    this.getMaxReaderOffset = getMaxReaderOffset;
+    this.maxUnreadBytes = maxUnreadBytes;
+    this.summarizeReaders = summarizeReaders;
     this.returnCredit = returnCredit;
     lastGrowthNanos = loop.getNanoTime();
+    lastHoldNanos = lastGrowthNanos;
   }
 
   /** {@code logEndOffset} is the highest offset that the log is known to have reached. */
@@ -44,21 +61,49 @@ final class UpstreamPacer {
     growths.add(new Growth(Math.max(endOffset, logEndOffset), lastGrowthNanos));
     lastGrowthNanos = nowNanos;
     while (growths.element().endOffset() < endOffset
-        || growths.size() > 1 && nowNanos - growths.element().startNanos() > 10 * MAX_LAG_NANOS) {
+        || growths.size() > 1 && nowNanos - growths.element().startNanos() > 2 * MAX_FASTEST_LAG_NANOS) {
       growths.remove();
     }
-    heldChunks.add(new Chunk(endOffset, sizeBytes, growths.element().startNanos() + MAX_LAG_NANOS));
+    heldChunks.add(new Chunk(endOffset, sizeBytes, growths.element().startNanos()));
     releaseChunks();
   }
 
   private void releaseChunks() {
-    long readerOffset = getMaxReaderOffset.getAsLong();
+    ReaderPositions.Summary readers = summarizeReaders.get();
     long nowNanos = loop.getNanoTime();
-    while (!heldChunks.isEmpty()
-        && (heldChunks.element().endOffset() <= readerOffset || nowNanos - heldChunks.element().deadlineNanos() >= 0)) {
-      returnCredit.accept(heldChunks.remove().sizeBytes());
+    while (!heldChunks.isEmpty()) {
+      long lagNanos = nowNanos - heldChunks.element().appendNanos();
+      baseLagNanos = nowNanos - lastHoldNanos > MAX_ADDED_LAG_NANOS ? lagNanos : Math.min(baseLagNanos, lagNanos);
+      boolean isTolerable = lagNanos - baseLagNanos < MAX_ADDED_LAG_NANOS;
+      boolean waitsForFastest = isTolerable || readers.isMaxActive() && lagNanos < MAX_FASTEST_LAG_NANOS;
+      long readOffset = Math.min(isTolerable ? readers.minActiveOffset() : Long.MAX_VALUE,
+          waitsForFastest ? readers.maxOffset() : Long.MAX_VALUE);
+      if (!returnCreditIfRead(readOffset, nowNanos)) {
+        lastHoldNanos = nowNanos;
+        schedulePoll();
+        return;
+      }
     }
-    if (!heldChunks.isEmpty() && !pollScheduled) {
+  }
+
+  private boolean returnCreditIfRead(long readOffset, long nowNanos) {
+    while (!creditedChunks.isEmpty() && (creditedBytes >= maxUnreadBytes
+        ? creditedChunks.element().endOffset() <= readOffset
+        : nowNanos - creditedChunks.element().appendNanos() > MAX_FASTEST_LAG_NANOS)) {
+      creditedBytes -= creditedChunks.remove().sizeBytes();
+    }
+    if (creditedBytes >= maxUnreadBytes) {
+      return false;
+    }
+    Chunk chunk = heldChunks.remove();
+    creditedChunks.add(chunk);
+    creditedBytes += chunk.sizeBytes();
+    returnCredit.accept(chunk.sizeBytes());
+    return true;
+  }
+
+  private void schedulePoll() {
+    if (!pollScheduled) {
       pollScheduled = true;
       loop.schedule(POLL_INTERVAL_NANOS, () -> {
         pollScheduled = false;

@@ -14,8 +14,12 @@ import io.tidemark.protocol.model.ProxyInfo;
 import io.tidemark.protocol.stripe.ForwardingPlan;
 import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.RecordChunk;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -23,6 +27,8 @@ import java.util.stream.Collectors;
  * that follow the log, and forwards each on arrival.
  */
 final class UpstreamStream implements SubscriptionListener {
+  private record EarlyStripe(long endOffset, int sizeBytes) {}
+
   private final ProxyContext context;
   private final long logId;
   private final FanOut fanOut;
@@ -31,9 +37,10 @@ final class UpstreamStream implements SubscriptionListener {
   private final Consumer<Failure> onEnded;
   private final AsyncSubscription subscription;
   private final UpstreamPacer pacer;
+  /** The forwarded stripes that the subscription still buffers. They must not displace those that late peers need. */
+  private final Queue<EarlyStripe> earlyStripes = new PriorityQueue<>(Comparator.comparingLong(EarlyStripe::endOffset));
   private Set<Address> peers = Set.of();
   private long forwardedSlotMask;
-  private long reservedBytes;
   private long leaderEpochId;
 
   /**
@@ -43,6 +50,7 @@ final class UpstreamStream implements SubscriptionListener {
    * @param onEnded called if the stream cannot continue on any source
    */
   UpstreamStream(ProxyContext context, Response.LogLocation location, ReadResponse.ReadState start, FanOut fanOut,
+      LongSupplier getMinCachedOffset,
       Consumer<RecordChunk> onChunk, Consumer<Failure> onEnded) {
     this.context = context;
     this.fanOut = fanOut;
@@ -52,7 +60,13 @@ final class UpstreamStream implements SubscriptionListener {
     this.onEnded = onEnded;
     subscription = context.streamClient().subscribe(location,
         SubscriptionSpec.followFrom(start.endOffset()).withLeaderEpochId(start.version().endLeaderEpochId()), this);
-    pacer = new UpstreamPacer(context.getEventLoop(), fanOut::getMaxReaderOffset, subscription::returnCredit);
+    // The window and its largest message arrive without further credit.
+    long maxUnreadBytes =
+        Math.max(1, context.cacheBudget().getCapacityBytes() - ReadProxy.UPSTREAM_WINDOW_BYTES * 3 / 2);
+    pacer = new UpstreamPacer(
+        context.getEventLoop(), maxUnreadBytes, () -> fanOut.getReaderPositions()
+            .summarize(getMinCachedOffset.getAsLong(), context.getEventLoop().getNanoTime()),
+        subscription::returnCredit);
   }
 
   /** Recomputes the sources of the stripes if other proxies follow the log than before. */
@@ -69,7 +83,6 @@ final class UpstreamStream implements SubscriptionListener {
 
   void close() {
     subscription.close();
-    reserveMemory(0);
     context.stripeBudget().removeEntries(this);
   }
 
@@ -86,18 +99,20 @@ final class UpstreamStream implements SubscriptionListener {
         ? batches.retain()
         : allocator.directBuffer(sizeBytes, sizeBytes).writeBytes(batches, batches.readerIndex(), sizeBytes);
     onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, stored));
-    reserveMemory(subscription.getBufferedBytes());
+    while (!earlyStripes.isEmpty() && earlyStripes.element().endOffset() <= toOffset) {
+      EarlyStripe stripe = earlyStripes.remove();
+      context.stripeBudget().addEntry(this, stripe.sizeBytes(), () -> fanOut.expireStripes(stripe.endOffset()));
+    }
     pacer.addChunk(toOffset, sizeBytes, visibleOffset);
   }
 
   @Override
   public void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long stripeEpochId,
       boolean isFromReplica) {
-    reserveMemory(subscription.getBufferedBytes());
     // A backup forwards what it takes from a replica in place of its parent.
     if ((slotMask & forwardedSlotMask) != 0 || isFromReplica && !peers.isEmpty()) {
       fanOut.forwardStripe(new RecordChunk(fromOffset, scannedOffset, stripeEpochId, batches.retain(), slotMask));
-      context.stripeBudget().addEntry(this, batches.readableBytes(), () -> fanOut.expireStripes(scannedOffset));
+      earlyStripes.add(new EarlyStripe(scannedOffset, batches.readableBytes()));
     }
   }
 
@@ -109,11 +124,5 @@ final class UpstreamStream implements SubscriptionListener {
   @Override
   public void onFailure(TidemarkException exception) {
     onEnded.accept(exception.getFailure());
-  }
-
-  /** Stripes that wait for a late one take the memory of the cache, whose readers are then current. */
-  private void reserveMemory(long sizeBytes) {
-    context.cacheBudget().changeReservation(sizeBytes - reservedBytes);
-    reservedBytes = sizeBytes;
   }
 }

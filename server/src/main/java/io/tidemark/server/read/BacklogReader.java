@@ -45,7 +45,7 @@ final class BacklogReader {
     }
     var request = new Request<>(subscription, offset, Math.clamp(creditBytes, MIN_READ_BYTES, MAX_READ_BYTES));
     if (source.isCached(offset)) {
-      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result));
+      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result, true));
       return;
     }
     if (subscription.isStriped() && offset < source.getMinStripeOffset()) {
@@ -54,7 +54,7 @@ final class BacklogReader {
     }
     List<RecordChunk> recentChunks = RecordChunk.retainPrefix(recentReads.findChunks(offset), request.maxBytes());
     if (!recentChunks.isEmpty()) {
-      deliverRecords(request, new RecordSource.ReadResult(recentChunks, 0));
+      deliverRecords(request, new RecordSource.ReadResult(recentChunks, 0), false);
       RecordChunk.releaseAll(recentChunks);
     } else {
       queue.addRequest(request);
@@ -115,7 +115,7 @@ final class BacklogReader {
     readStartNanos.remove(policy);
     List<RecordChunk> chunks = result.chunks();
     long endOffset = chunks.isEmpty() ? 0 : chunks.getLast().endOffset();
-    queue.completeRead(policy, endOffset).forEach(request -> deliverRecords(request, result));
+    queue.completeRead(policy, endOffset).forEach(request -> deliverRecords(request, result, false));
     long delayNanos = context.catchUpBudget().chargeRead(result.readBytes(), context.eventLoop().getNanoTime());
     context.eventLoop().schedule(delayNanos, () -> context.guardedExecutor().execute(() -> {
       busyPolicies.remove(policy);
@@ -123,7 +123,7 @@ final class BacklogReader {
     }));
   }
 
-  private void deliverRecords(Request<Subscription> request, RecordSource.ReadResult result) {
+  private void deliverRecords(Request<Subscription> request, RecordSource.ReadResult result, boolean isCached) {
     Subscription subscription = request.reader();
     if (!checkOffset(subscription, request.offset())) {
       return;
@@ -135,7 +135,7 @@ final class BacklogReader {
       subscription.fail(result.failure().orElseGet(source::createUnavailableFailure));
     } else {
       ReadResponse.Records header = FanOut.createRecordsHeader(source);
-      subscription.getEventLoop().execute(() -> subscription.onReadCompleted(chunks, header));
+      subscription.getEventLoop().execute(() -> subscription.onReadCompleted(chunks, header, isCached));
     }
   }
 }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -31,6 +30,8 @@ public final class FanOut {
   private static final long MIN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final long MAX_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(8);
   private static final int MAX_UNPUBLISHED_BYTES = 512 << 10;
+  /** From this many readers on, one copy of small chunks costs less than a view of each for each reader. */
+  private static final int MIN_JOINING_READER_COUNT = 4;
   private static final int READER_LINGER_CHECK_COUNT = 50;
 
   private final RecordSource source;
@@ -39,7 +40,7 @@ public final class FanOut {
   private final BacklogReader backlog;
   private final DecompressedBatches decompressedBatches = new DecompressedBatches();
   private final ForwardedStripes forwardedStripes = new ForwardedStripes();
-  private final AtomicLong maxReaderOffset = new AtomicLong();
+  private final ReaderPositions readerPositions = new ReaderPositions();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
@@ -84,9 +85,8 @@ public final class FanOut {
     return subscriptionCount;
   }
 
-  /** Returns the highest offset at which a reader has started, or up to which one has been sent records. */
-  public long getMaxReaderOffset() {
-    return maxReaderOffset.get();
+  public ReaderPositions getReaderPositions() {
+    return readerPositions;
   }
 
   /** Returns whether any subscription is open; otherwise {@link #addRecords} can be skipped. */
@@ -149,7 +149,8 @@ public final class FanOut {
         : now + Math.clamp(subscriptionCount * INTERVAL_NANOS_PER_READER, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     unpublishedBytes = 0;
     publishedOffset = visibleOffset;
-    List<RecordChunk> chunks = unpublished;
+    List<RecordChunk> chunks =
+        subscriptionCount < MIN_JOINING_READER_COUNT ? unpublished : ChunkJoiner.joinChunks(unpublished);
     unpublished = new ArrayList<>();
     long retainedStripeOffset = Math.min(visibleOffset, stripeExpiryOffset);
     for (SubscriberGroup group : groups.values()) {
@@ -192,13 +193,6 @@ public final class FanOut {
     backlog.close();
   }
 
-  /** May be called from any thread. */
-  void recordReaderOffset(long offset) {
-    if (offset > maxReaderOffset.get()) {
-      maxReaderOffset.accumulateAndGet(offset, Math::max);
-    }
-  }
-
   /** Reads for a subscriber that is behind. May be called from any thread. */
   void submitRead(Subscription subscription, long fromOffset, long creditBytes) {
     context.guardedExecutor().execute(() -> backlog.readRecords(subscription, fromOffset, creditBytes));
@@ -209,6 +203,7 @@ public final class FanOut {
     context.guardedExecutor().execute(() -> {
       backlog.cancelRead(subscription);
       subscriptionCount--;
+      readerPositions.removePosition(subscription.getPosition());
       remainingLingerCheckCount = READER_LINGER_CHECK_COUNT;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
@@ -264,6 +259,10 @@ public final class FanOut {
           + " Discard what was built from them, and read it again"));
     } else if (backlog.checkOffset(subscription, startOffset)) {
       subscriptionCount++;
+      if (!subscription.isOpenedByPeer()) {
+        subscription.getPosition().update(startOffset, context.eventLoop().getNanoTime());
+        readerPositions.addPosition(subscription.getPosition());
+      }
       groups.computeIfAbsent(subscription.getEventLoop(), this::createGroup)
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),

@@ -39,13 +39,19 @@ public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, 
     return prefix;
   }
 
-  /** Returns a retained view without the batches before {@code fromOffset}, which is below {@code endOffset}. */
+  /** Like {@link #sliceFrom}, but retains the view. */
   RecordChunk retainFrom(long fromOffset) {
+    batches.retain();
+    return sliceFrom(fromOffset);
+  }
+
+  /** Returns a view without the batches before {@code fromOffset}, which is below {@code endOffset}. */
+  RecordChunk sliceFrom(long fromOffset) {
     int index = batches.readerIndex();
     while (RecordBatches.getEndOffset(batches, index) <= fromOffset) {
       index += RecordBatches.getSize(batches, index);
     }
     return new RecordChunk(Math.max(fromOffset, firstOffset), endOffset, leaderEpochId,
-        batches.slice(index, batches.writerIndex() - index).retain());
+        batches.slice(index, batches.writerIndex() - index));
   }
 }

@@ -31,6 +31,8 @@ public final class Subscription {
   private static final int MAX_PEER_QUEUED_BYTES = 512 << 10;
   /** Less may only be waiting for the end of the event loop's iteration. */
   private static final int MIN_CONGESTED_BYTES = 16 << 10;
+  /** The heap objects with which a connection queues a shared buffer. */
+  private static final int VIEW_BYTES = 256;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final Connection connection;
@@ -40,6 +42,7 @@ public final class Subscription {
   private final MemoryQuota quota;
   /** The number of reservations whose records have yet to leave the node. */
   private final AtomicInteger unsentCount = new AtomicInteger();
+  private final ReaderPositions.Position position = new ReaderPositions.Position();
 
   private @Nullable SubscriberGroup group;
   private @Nullable FilteredSender filteredSender;
@@ -132,6 +135,10 @@ public final class Subscription {
     return request;
   }
 
+  ReaderPositions.Position getPosition() {
+    return position;
+  }
+
   MemoryQuota getQuota() {
     return quota;
   }
@@ -148,7 +155,6 @@ public final class Subscription {
     group = owner;
     nextOffset = opening.startOffset();
     visibleOffset = opening.endOffset();
-    reportOffset(nextOffset);
     if (!request.filter().matchesAll()) {
       filteredSender = owner.getFanOut().createFilteredSender(this, nextOffset, this::sendFilteredMessage);
     }
@@ -180,16 +186,17 @@ public final class Subscription {
     }
     List<RecordChunk> selected = selectChunks(chunks);
     if (!selected.isEmpty()) {
-      MemoryQuota.Reservation reservation = quota.reserve(sumBytes(selected));
-      if (reservation.isGranted()) {
+      // These records are in memory already, so a current reader does not wait for the memory that paused ones hold.
+      MemoryQuota.Reservation reservation = quota.tryOverdraw(sendsCopies() ? sumBytes(selected) : 0);
+      if (reservation != null) {
+        shareChunks(selected, reservation);
         sendChunks(selected, header, reservation);
-      } else {
-        reservation.close();
       }
     }
   }
 
-  void onReadCompleted(List<RecordChunk> chunks, ReadResponse.Records header) {
+  /** {@code isCached} is whether other readers get the same buffers for these offsets. */
+  void onReadCompleted(List<RecordChunk> chunks, ReadResponse.Records header, boolean isCached) {
     visibleOffset = Math.max(visibleOffset, header.visibleOffset());
     MemoryQuota.Reservation reservation = readReservation;
     readReservation = null;
@@ -202,13 +209,37 @@ public final class Subscription {
       }
       if (reservation.isGranted()) {
         reservation.resize(lastReadBytes);
-        sendChunks(selectChunks(chunks), header, reservation);
+        List<RecordChunk> selected = selectChunks(chunks);
+        if (isCached) {
+          shareChunks(selected, reservation);
+        }
+        sendChunks(selected, header, reservation);
         readIfBehind();
       } else {
         readWhenGranted(reservation);
       }
     }
     RecordChunk.releaseAll(chunks);
+  }
+
+  private boolean sendsCopies() {
+    return stripe != null || filteredSender != null;
+  }
+
+  /** Charges {@code chunks} once for all readers, and {@code reservation} only for its views of them. */
+  private void shareChunks(List<RecordChunk> chunks, MemoryQuota.Reservation reservation) {
+    if (sendsCopies()) {
+      return;
+    }
+    FanOut fanOut = Objects.requireNonNull(group).getFanOut();
+    List<MemoryQuota.SharedBuffer> buffers = new ArrayList<>(chunks.size());
+    long viewBytes = 0;
+    for (RecordChunk chunk : chunks) {
+      buffers.add(new MemoryQuota.SharedBuffer(fanOut, chunk.endOffset(), chunk.batches().readableBytes()));
+      viewBytes += Math.min(VIEW_BYTES, chunk.batches().readableBytes());
+    }
+    reservation.shareBuffers(buffers);
+    reservation.resize(viewBytes);
   }
 
   private List<RecordChunk> selectChunks(Collection<RecordChunk> chunks) {
@@ -219,10 +250,11 @@ public final class Subscription {
     long offset = nextOffset;
     long remainingBytes = creditBytes;
     for (RecordChunk chunk : chunks) {
-      if (chunk.firstOffset() == offset && remainingBytes > 0) {
-        selected.add(chunk);
+      if (chunk.firstOffset() <= offset && offset < chunk.endOffset() && remainingBytes > 0) {
+        // A read of the backlog can end within a joined chunk.
+        selected.add(chunk.firstOffset() == offset ? chunk : chunk.sliceFrom(offset));
         offset = chunk.endOffset();
-        remainingBytes -= chunk.batches().readableBytes();
+        remainingBytes -= selected.getLast().batches().readableBytes();
       }
     }
     return selected;
@@ -254,13 +286,7 @@ public final class Subscription {
       }
     }
     hasExhaustedCredit = creditBytes <= 0;
-    reportOffset(chunks.getLast().endOffset());
-  }
-
-  private void reportOffset(long offset) {
-    if (!isOpenedByPeer()) {
-      Objects.requireNonNull(group).getFanOut().recordReaderOffset(offset);
-    }
+    position.update(chunks.getLast().endOffset(), getEventLoop().getNanoTime());
   }
 
   private void sendMessage(List<RecordChunk> chunks, ReadResponse.Records header, boolean isCongested,

@@ -421,6 +421,9 @@ public final class LogReplica {
       return;
     }
     failureReason = "";
+    if (config.asyncWrites()) {
+      environment.asyncWriters().apply(eventLoop).ifPresent(store::setAsyncWriter);
+    }
     run = new ReplicaIncarnation(this,
         new ReplicaIncarnation.Setup(config, environment, services, loop, descriptor, store),
         markers.attachMarker(descriptor.logId(), durabilityMarkerStore), founding);

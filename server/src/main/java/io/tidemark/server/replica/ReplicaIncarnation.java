@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.core.consensus.CampaignPermit;
 import io.tidemark.core.consensus.ConsensusConfig;
 import io.tidemark.core.consensus.FailureDetector;
+import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.consensus.RelayMode;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.ReplicaHost;
@@ -262,8 +263,8 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   @Override
-  public void paceCatchUp(long readBytes, Runnable onResume) {
-    eventLoop.schedule(setup.services().catchUpBudget().chargeRead(readBytes, eventLoop.getNanoTime()),
+  public void paceCatchUp(long readBytes, long readNanos, Runnable onResume) {
+    eventLoop.schedule(services.getCatchUpBudget().chargeRead(readBytes, readNanos, eventLoop.getNanoTime()),
         () -> runGuarded(onResume));
   }
 
@@ -290,6 +291,11 @@ final class ReplicaIncarnation implements ReplicaHost {
   @Override
   public void recordFlush(long elapsedNanos) {
     setup.loop().meters().getFlushLatency().addDuration(elapsedNanos);
+    RaftReplica raft = replica.getRaft();
+    // No append waits for the large flushes of a replica that is catching up.
+    if (raft.getWatermarks().getCommit().getIndex() <= raft.getTail().getIndex()) {
+      setup.services().backgroundReads().recordFlush(elapsedNanos, eventLoop.getNanoTime());
+    }
   }
 
   @Override
@@ -373,7 +379,12 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   private void takeScrubTurn() {
-    services.onScrubTurn(() -> setup.services().scrubScheduler().requestTurn(scrubTurn));
+    Runnable requestNextTurn = () -> setup.services().scrubScheduler().requestTurn(scrubTurn);
+    if (setup.services().backgroundReads().isYielding(eventLoop.getNanoTime())) {
+      requestNextTurn.run();
+    } else {
+      services.onScrubTurn(requestNextTurn);
+    }
   }
 
   /** A follower's deadline moves with every message, so an early timer is left to fire rather than replaced. */

@@ -44,9 +44,9 @@ final class ReplicaServices {
     NodeConfig config = setup.config();
     NodeServices node = setup.services();
     EventLoopContext loop = setup.loop();
+    catchUpBudget = new CatchUpBudget(node.backgroundReads(), loop.eventLoop().getNanoTime());
     context = new ReplicaContext(config, setup.descriptor(), node.nodeDirectory(), replica, setup.store(),
-        loop.eventLoop(), guardedExecutor, setup.environment().network().getAllocator(), loop.client());
-    catchUpBudget = node.catchUpBudget();
+        loop.eventLoop(), guardedExecutor, setup.environment().network().getAllocator(), loop.client(), catchUpBudget);
     repair = new RepairService(context, owner::restart);
     space = new SpaceService(context, owner.getSpaceAccount());
     var archive = new ArchiveAccess(new ReplicaAccess(context), node.archives(), loop.random());
@@ -63,6 +63,10 @@ final class ReplicaServices {
             catchUpBudget, config.electionTimeout().multipliedBy(2), config.leaderStallTimeout(),
             setup.environment().computeExecutor()));
     requests = new ReplicaRequests(context, all, archive);
+  }
+
+  CatchUpBudget getCatchUpBudget() {
+    return catchUpBudget;
   }
 
   RepairService getRepair() {
@@ -91,8 +95,7 @@ final class ReplicaServices {
 
   void onEntryApplied(Entry entry) {
     if (entry.header().type() == EntryType.DATA) {
-      catchUpBudget.recordAppend(entry.getSize(), context.replica().getRaft().getUnflushedBytes(),
-          context.eventLoop().getNanoTime());
+      catchUpBudget.recordAppend(entry.getSize(), context.eventLoop().getNanoTime());
       if (context.config().limitReaders()) {
         readerEgress.recordAppliedEntry(entry.getSize(),
             context.eventLoop().getTimeMillis() - entry.header().timeMillis());

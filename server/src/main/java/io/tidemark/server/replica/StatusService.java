@@ -45,7 +45,9 @@ final class StatusService implements ReplicaService {
     }
     long waitNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(describe.maxWaitMillis(), MAX_WAIT_MILLIS));
     Waiter waiter = new Waiter(describe.knownTerm(), eventLoop.getNanoTime() + waitNanos, responder);
-    if (!answerIfDue(waiter)) {
+    if (isDue(waiter)) {
+      responder.respond(createReport());
+    } else {
       waiters.add(waiter);
     }
     return true;
@@ -53,7 +55,16 @@ final class StatusService implements ReplicaService {
 
   @Override
   public void onDrained() {
-    waiters.removeIf(this::answerIfDue);
+    if (waiters.isEmpty()) {
+      return;
+    }
+    // After an election every client is due, and one report serves them all.
+    List<Waiter> dueWaiters = new ArrayList<>();
+    waiters.removeIf(waiter -> isDue(waiter) && dueWaiters.add(waiter));
+    if (!dueWaiters.isEmpty()) {
+      StatusResponse.ReplicaReport report = createReport();
+      dueWaiters.forEach(waiter -> waiter.responder().respond(report));
+    }
   }
 
   @Override
@@ -69,15 +80,15 @@ final class StatusService implements ReplicaService {
     waiters.clear();
   }
 
-  private boolean answerIfDue(Waiter waiter) {
+  private boolean isDue(Waiter waiter) {
     RaftReplica raft = replica.getRaft();
-    boolean isDue = eventLoop.getNanoTime() - waiter.deadlineNanos() >= 0 || raft.getLeader() != null
+    return eventLoop.getNanoTime() - waiter.deadlineNanos() >= 0 || raft.getLeader() != null
         || raft.getLeaderId() != 0 && raft.getTerm() > waiter.knownTerm();
-    if (isDue) {
-      waiter.responder().respond(new StatusResponse.ReplicaReport(replica.getStatus(),
-          raft.getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes(),
-          eventLoop.getNanoTime(), nodeDirectory.getClusterFormat() >= FormatVersion.V3));
-    }
-    return isDue;
+  }
+
+  private StatusResponse.ReplicaReport createReport() {
+    return new StatusResponse.ReplicaReport(replica.getStatus(),
+        replica.getRaft().getWatermarks().getVisible().getIndex() + 1, replica.getRetention().getBudgetBytes(),
+        eventLoop.getNanoTime(), nodeDirectory.getClusterFormat() >= FormatVersion.V3);
   }
 }

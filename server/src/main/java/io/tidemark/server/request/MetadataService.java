@@ -275,7 +275,7 @@ public final class MetadataService {
       catalog.findById(LogDescriptor.METADATA_LOG_ID).ifPresent(locator::acceptEntry);
     }
     reconciler.reconcileChanges(changes);
-    controllerHost.onCatalogChanged(changes);
+    controllerHost.onCatalogChanged();
     catalogFile.scheduleWrite(hasNewAddress);
   }
 

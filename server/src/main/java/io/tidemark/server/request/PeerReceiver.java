@@ -3,6 +3,7 @@ package io.tidemark.server.request;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.frame.ConsensusBatches;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
@@ -51,6 +52,13 @@ final class PeerReceiver implements ConnectionListener {
     }
     switch (message) {
       case PeerMessage.Consensus envelope -> submitToReplica(connection, hello.senderId(), envelope, payload);
+      case PeerMessage.ConsensusBatch batch -> {
+        if (requestId != 0) {
+          connection.send(requestId, Response.DONE);
+        }
+        ConsensusBatches.readMessages(batch, payload,
+            (envelope, frames) -> submitToReplica(connection, hello.senderId(), envelope, frames));
+      }
       case PeerMessage.Relay relay -> {
         forwardToTargets(relay, payload);
         submitToReplica(connection, hello.senderId(), relay.message(), payload);

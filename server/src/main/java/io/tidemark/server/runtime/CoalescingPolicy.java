@@ -21,6 +21,8 @@ public final class CoalescingPolicy {
   private static final long HOLD_WINDOW_COUNT = 20;
   private static final int FULL_LOAD_ENTRY_COUNT = 300;
   private static final long MAX_ITERATION_INTERVAL_NANOS = Duration.ofMillis(1).toNanos();
+  /** See journal/decisions/178-cost-per-record.md. */
+  private static final long ALWAYS_ITERATION_INTERVAL_NANOS = Duration.ofMillis(2).toNanos();
 
   private final CoalescingMode mode;
   private final LongConsumer setIterationInterval;
@@ -34,7 +36,7 @@ public final class CoalescingPolicy {
     this.setIterationInterval = setIterationInterval;
     active = mode == CoalescingMode.ALWAYS;
     if (active) {
-      setIterationInterval.accept(MAX_ITERATION_INTERVAL_NANOS);
+      setIterationInterval.accept(ALWAYS_ITERATION_INTERVAL_NANOS);
     }
   }
 

@@ -4,9 +4,12 @@ import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.storage.fs.AsyncWriter;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.marker.PersistentMarkerStore;
+import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
@@ -21,6 +24,7 @@ import java.util.random.RandomGenerator;
  * @param random used only during {@code Node.start}, to seed other generators
  * @param onFatalError stops the process; called after a failed flush or a violated invariant
  * @param objectStores opens the store of an archive, by URI
+ * @param asyncWriters returns an event loop's writer for {@code async-writes}, if any; called on that loop
  * @param computeExecutor runs filters and long computations, which must wait for no event loop or disk
  * @param formatVersion the newest format that the node announces; the simulator lowers it to imitate an older release
  */
@@ -28,7 +32,8 @@ public record NodeEnvironment(Network network, StorageContext storage,
     LongFunction<DurabilityMarkerStore> durabilityMarkerStores,
     RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
     WarmUpControl warmUp, Executor computeExecutor, int formatVersion, ResourceLimits limits,
-    PersistentMarkerStore markerStore, Function<String, ObjectStore> objectStores) {
+    PersistentMarkerStore markerStore, Function<String, ObjectStore> objectStores,
+    Function<EventLoop, Optional<AsyncWriter>> asyncWriters) {
   /** Leaves most processors to the event loops. Its threads start on demand. */
   public static final Executor COMPUTE_POOL =
       Executors.newFixedThreadPool(Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
@@ -44,6 +49,7 @@ public record NodeEnvironment(Network network, StorageContext storage,
       LongFunction<DurabilityMarkerStore> durabilityMarkerStores,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
     this(network, storage, durabilityMarkerStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, COMPUTE_POOL,
-        FormatVersion.CURRENT, ResourceLimits.UNLIMITED, PersistentMarkerStore.NONE, NO_OBJECT_STORES);
+        FormatVersion.CURRENT, ResourceLimits.UNLIMITED, PersistentMarkerStore.NONE, NO_OBJECT_STORES,
+        _ -> Optional.empty());
   }
 }

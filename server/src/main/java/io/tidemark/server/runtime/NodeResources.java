@@ -45,7 +45,7 @@ public final class NodeResources {
     readerEgress = new ReaderEgress(timerLoop);
     openRequestLimit = new OpenRequestLimit(limits.heapBytes() / 16 / OPEN_REQUEST_BYTES);
     responseBudget = new ResponseBudget(Math.max(limits.directBytes() / 16, Limits.MAX_FRAME_BYTES / 2),
-        () -> readQuota.getUsedBytes() + catalogReadQuota.getUsedBytes());
+        () -> readQuota.getReferencedBytes() + catalogReadQuota.getReferencedBytes());
   }
 
   public ReplicationMemory getReplicationMemory() {

@@ -9,6 +9,7 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.transport.EventLoop;
 import java.util.List;
@@ -23,7 +24,7 @@ import java.util.concurrent.Executor;
  */
 public record ReplicaContext(NodeConfig config, LogDescriptor descriptor, NodeDirectory nodeDirectory,
     Replica replica, ReplicaStore store, EventLoop eventLoop, Executor guardedExecutor, ByteBufAllocator allocator,
-    AsyncClient client) {
+    AsyncClient client, CatchUpBudget catchUpBudget) {
 
   /** Has {@link ReplicaService#getDeadlineNanos} read again, after a callback of {@code store} or {@code client}. */
   public void requestDeadlineCheck() {

@@ -20,6 +20,8 @@ final class WarmUpWorkload {
   private static final int TERM_COUNT = 6;
   /** The JVM compiles a method after 200 calls. Each round also costs CPU time while the node catches up. */
   private static final int ROUNDS_PER_TERM = 100;
+  /** Every client asks a new leader for its status, while the first appends wait. */
+  private static final int ROUNDS_PER_STATUS = 4;
   private static final int SESSION_COUNT = 4;
   private static final byte[] KEY = new byte[16];
   /** Their lengths have encodings of one and two bytes. */
@@ -54,6 +56,9 @@ final class WarmUpWorkload {
       for (int round = 0; round < ROUNDS_PER_TERM; round++) {
         sessions.forEach(session -> VALUES.forEach(value -> session.append(KEY, value)));
         sessions.forEach(AppendSession::flush);
+        if (round % ROUNDS_PER_STATUS == 0) {
+          client.getAdmin().getLogStatus(LOG_NAME);
+        }
       }
       long endOffset = client.getAdmin().getOffsets(LOG_NAME).endOffset();
       readUntil(consumer, endOffset);

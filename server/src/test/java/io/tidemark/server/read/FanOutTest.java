@@ -112,9 +112,8 @@ class FanOutTest {
     assertThat(source.pendingReads).isEmpty();
   }
 
-  /** A known issue: the quota counts a shared buffer once for each reader that has yet to take it. */
   @Test
-  void expectedToFailDeliversWithoutDelayWhileOtherReadersArePaused() {
+  void deliversWithoutDelayWhileOtherReadersArePaused() {
     try (MemoryQuota.Reservation otherReads = quota.reserve(1)) {
       // Leaves 1 KiB for small reservations, which is several times the size of the chunk.
       otherReads.resize(QUOTA_BYTES / 2 - 1024);
@@ -124,11 +123,49 @@ class FanOutTest {
 
       appendRecords(1);
 
-      assertThatThrownBy(() -> assertThat(active.offsets).containsExactly(0L)).isInstanceOf(AssertionError.class);
-      loop.runFor(Duration.ofMinutes(2));
       assertThat(active.offsets).containsExactly(0L);
+      for (int second = 0; second <= MemoryQuota.STALL_CHECK_COUNT + 1; second++) {
+        loop.runFor(Duration.ofSeconds(1));
+        appendRecords(1);
+      }
+      assertThat(active.offsets).hasSize((int) source.getVisibleOffset());
+      assertThat(pausedReaders).as("disconnected").anyMatch(reader -> reader.unsentBuffers.isEmpty());
       pausedReaders.forEach(Subscriber::close);
     }
+  }
+
+  @Test
+  void chargesPushedAndCachedChunksOnceForAllReaders() {
+    appendRecords(1_000);
+    List<Subscriber> pausedReaders = Stream.generate(() -> {
+      Subscriber reader = openSubscription(new LogRequest.Subscribe(1, 0, false, "", CREDIT_BYTES));
+      reader.paused = true;
+      completeBarrier(true);
+      return reader;
+    }).limit(50).toList();
+
+    appendRecords(1_000);
+
+    long chunkBytes = source.chunks.stream().mapToLong(chunk -> chunk.batches().readableBytes()).sum();
+    assertThat(quota.getUsedBytes()).isBetween(chunkBytes, chunkBytes * 5 / 4);
+    assertThat(quota.getReferencedBytes()).isGreaterThan(50 * chunkBytes);
+    pausedReaders.forEach(Subscriber::close);
+  }
+
+  @Test
+  void joinsChunksForManyReadersAndContinuesWithinAJoinedOne() {
+    List<Subscriber> readers = Stream.generate(() -> subscribeFrom(0)).limit(4).toList();
+    readers.getFirst().paused = true;
+    fanOut.addRecords(source.appendChunk(2).retainFrom(0), 1);
+    Subscriber late = subscribeFrom(0);
+    source.firstCachedOffset = Long.MAX_VALUE;
+
+    appendRecords(2);
+
+    assertThat(readers.getFirst().unsentBuffers).hasSize(1);
+    assertThat(List.of(readers.getLast(), late))
+        .allSatisfy(reader -> assertThat(reader.offsets).containsExactly(0L, 1L, 2L, 3L));
+    readers.getFirst().close();
   }
 
   @Test
@@ -337,6 +374,28 @@ class FanOutTest {
     fanOut.close();
     runTasks();
     assertFailedWithoutRecords(subscriber, ErrorCode.REPLICA_UNAVAILABLE);
+  }
+
+  /** A known issue: the slots are interleaved batch by batch, so each source of a cold read scans the whole range. */
+  @Test
+  void expectedToFailColdStripeReadsAboutItsOwnShareOfTheDisk() {
+    for (int count = 0; count < 32; count++) {
+      appendUncachedRecords(16);
+    }
+    Subscriber subscriber = openSubscription(new LogRequest.Subscribe(1, 0, true, "", 0));
+    long quarterMask = Slots.getGroupMask(0) | Slots.getGroupMask(1);
+    subscriber.subscription.assignSlots(quarterMask, 0);
+    subscriber.subscription.addCredit(CREDIT_BYTES);
+    runTasks();
+
+    int readCount = 0;
+    for (; !source.pendingReads.isEmpty(); readCount++) {
+      completeRead();
+    }
+
+    assertThat(subscriber.offsets).isEqualTo(listOffsets(quarterMask, 0, 32 * 16));
+    int chunkCount = readCount;
+    assertThatThrownBy(() -> assertThat(chunkCount).isLessThan(16)).isInstanceOf(AssertionError.class);
   }
 
   private static void assertFailedWithoutRecords(Subscriber subscriber, ErrorCode expectedCode) {

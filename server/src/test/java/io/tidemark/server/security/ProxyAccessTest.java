@@ -87,7 +87,8 @@ class ProxyAccessTest {
 
   @Test
   void acceptsNoProxyRequestFromUser() throws IOException {
-    var claimed = new ProxyInfo(Address.parse(proxyAddress), "rack-9", 0, 0, 0, List.of(), Optional.empty());
+    var claimed =
+        new ProxyInfo(Address.parse(proxyAddress), "rack-9", 0, 0, 0, List.of(), Optional.empty(), Optional.empty());
     try (RawConnection connection = cluster.openConnection(1, cluster.createUserCredentials("admin"))) {
       for (Message request : List.of(new ProxyRequest.AnnounceProxy(claimed, 1_000),
           new ProxyRequest.AuthenticateReader("token"),

@@ -5,6 +5,7 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
@@ -216,7 +217,8 @@ final class RecoveryCheck {
     if (!awaitSuccess("an append", append, ErrorCode.DISK_FULL)) {
       for (RetentionView.ConsumerView consumer : committed.getRetention().consumers()) {
         awaitSuccess("unregistering a consumer of a full log",
-            client.commitCommand(log, new ConsumerCommand.UnregisterConsumer(consumer.name())),
+            client.commitCommand(log,
+                new ConsumerCommand.UnregisterConsumer(ShardNames.getConsumerName(consumer.name()))),
             ErrorCode.UNKNOWN_CONSUMER);
       }
       awaitSuccess("changing the policy of a full log", client.commitCommand(log,

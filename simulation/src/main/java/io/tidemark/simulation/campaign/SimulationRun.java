@@ -39,7 +39,8 @@ public final class SimulationRun {
     SeededRandom random = new SeededRandom(seed);
     FaultParameters faultParameters = FaultParameters.draw(random);
     ClusterBuilder builder =
-        drawCluster(faultParameters, random).nodeSetting("coalescing", seed % 4 == 0 ? "always" : "auto");
+        drawCluster(faultParameters, random).nodeSetting("coalescing", seed % 4 == 0 ? "always" : "auto")
+            .nodeSetting("async-writes", Boolean.toString(seed % 3 == 2));
     int initialFormat = seed % 5 != 1 ? FormatVersion.CURRENT : seed % 10 == 1 ? FormatVersion.V1 : FormatVersion.V2;
     builder.formatVersion(initialFormat);
     boolean isManaged = random.drawChance(MANAGED_PROBABILITY);
@@ -50,7 +51,7 @@ public final class SimulationRun {
     try {
       WorkloadParameters parameters = WorkloadParameters.draw(random);
       cluster.getTrace().writeLine(() -> parameters + " " + faultParameters);
-      if (seed % 11 < 3 && initialFormat == FormatVersion.CURRENT) {
+      if (seed % 13 < 4 && initialFormat == FormatVersion.CURRENT) {
         parameters.logSettings().putAll(drawArchive(cluster.getObjectStore(), random));
       }
       Response.LogLocation log = cluster.createLog("events", parameters.logSettings(),
@@ -62,21 +63,7 @@ public final class SimulationRun {
       if (isManaged) {
         workload.startNodeOperator();
       }
-      if (seed % 7 < 2) {
-        workload.startPositionTokenUser();
-      }
-      if (seed % 11 < 3) {
-        workload.startProxies();
-      }
-      if (seed % 11 < 4) {
-        workload.startConditionalProducers();
-      }
-      if (seed % 13 < 3) {
-        workload.startShardInstances();
-      }
-      if (seed % 3 == 0) {
-        workload.startLateSender(new SeededRandom(~seed));
-      }
+      startOptionalClients(workload, seed, initialFormat);
       FaultGenerator faults = new FaultGenerator(cluster, log.logId(), faultParameters, random.createChild());
       if (initialFormat < FormatVersion.CURRENT) {
         faults.startRollingUpgrade(initialFormat);
@@ -108,6 +95,30 @@ public final class SimulationRun {
     return new RunResult(seed, Optional.ofNullable(failure), cluster.getTrace().getFingerprint(),
         cluster.getScheduler().getStepCount(), cluster.getScheduler().getNowNanos(), committedRecordCount,
         cluster.getCoverage());
+  }
+
+  private static void startOptionalClients(Workload workload, long seed, int initialFormat) {
+    if (seed % 13 < 3 && initialFormat == FormatVersion.CURRENT) {
+      workload.startPartitionOperator();
+    }
+    if (seed % 7 < 2) {
+      workload.startPositionTokenUser();
+    }
+    if (seed % 11 < 3) {
+      workload.startProxies();
+    }
+    if (seed % 17 < 5) {
+      workload.startSharingReaders();
+    }
+    if (seed % 11 < 4) {
+      workload.startConditionalProducers();
+    }
+    if (seed % 13 < 3) {
+      workload.startShardInstances();
+    }
+    if (seed % 3 == 0) {
+      workload.startLateSender(new SeededRandom(~seed));
+    }
   }
 
   /** Sets the faults of {@code store}, and returns the settings of a log that uses it. */

@@ -5,6 +5,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSubscription;
+import io.tidemark.client.internal.SharedReads;
 import io.tidemark.client.internal.SnapshotDownload;
 import io.tidemark.client.internal.SnapshotUpload;
 import io.tidemark.client.internal.SubscriptionListener;
@@ -19,9 +20,12 @@ import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.invariant.CommittedLog;
+import io.tidemark.simulation.network.ProcessNetwork;
 import io.tidemark.simulation.network.SimulatedNetwork;
 import io.tidemark.simulation.runtime.SimulatedEventLoop;
 import io.tidemark.simulation.runtime.SimulatedProcess;
+import io.tidemark.transport.ConnectionListener;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,6 +33,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A host that runs the production client. */
@@ -36,6 +41,8 @@ public final class SimulatedClient {
   private final World world;
   private final int hostId;
   private final SimulatedProcess process;
+  private final ProcessNetwork network;
+  private final Supplier<AsyncClient> clientFactory;
   private final AsyncClient asyncClient;
 
   SimulatedClient(World world, int hostId, List<Address> bootstrap, ClientOptions options) {
@@ -44,8 +51,22 @@ public final class SimulatedClient {
     String hostName = "client " + hostId;
     process = new SimulatedProcess(world.scheduler(), world.createClock(), task -> world.runTask(hostName, task));
     SimulatedEventLoop eventLoop = new SimulatedEventLoop(process, world.parameters().maxTaskDelayNanos);
-    asyncClient = new AsyncClient(world.network().attachProcess(hostId, process, List.of(eventLoop)), eventLoop,
-        bootstrap, options, world.scheduler().getRandom().createChild());
+    network = world.network().attachProcess(hostId, process, List.of(eventLoop));
+    var sharedReads = new SharedReads();
+    clientFactory = () -> new AsyncClient(network, eventLoop, bootstrap, options,
+        world.scheduler().getRandom().createChild(), sharedReads);
+    asyncClient = clientFactory.get();
+  }
+
+  /** Accepts connections on this host, so that a test can play the part of a server. */
+  public void listen(Address address, ConnectionListener listener) throws IOException {
+    world.network().assignAddress(hostId, address);
+    network.listen(address, _ -> listener);
+  }
+
+  /** Creates a further client in this process, with its own connections. The caller closes it. */
+  public AsyncClient createAsyncClient() {
+    return clientFactory.get();
   }
 
   /** Returns the id that stands for this client in the {@link SimulatedNetwork}. */

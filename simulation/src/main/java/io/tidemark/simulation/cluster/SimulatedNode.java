@@ -12,6 +12,7 @@ import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.server.runtime.WarmUpControl;
+import io.tidemark.simulation.disk.SimulatedAsyncWriter;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.invariant.InvariantViolation;
@@ -212,12 +213,14 @@ public final class SimulatedNode implements NodeDisk {
     eventLoops = IntStream.range(0, config.eventLoopCount())
         .mapToObj(_ -> new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos)).toList();
     sockets = world.network().attachProcess(hostId, started, eventLoops);
-    NodeEnvironment environment = new NodeEnvironment(sockets, createStorage(started),
+    StorageContext storage = createStorage(started);
+    NodeEnvironment environment = new NodeEnvironment(sockets, storage,
         logId -> durabilityMarkerStores.computeIfAbsent(logId, _ -> new MemoryDurabilityMarkerStore()),
         random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
         WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion,
-        resourceLimits, markerStore, _ -> world.objectStore().connectProcess(started));
+        resourceLimits, markerStore, _ -> world.objectStore().connectProcess(started),
+        loop -> Optional.of(new SimulatedAsyncWriter(storage.writeExecutor(), loop)));
     runTask(() -> {
       try {
         node = Node.start(config, environment);

@@ -11,6 +11,7 @@ import io.tidemark.simulation.cluster.SimulatedMarkerStore;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.invariant.RarePath;
+import io.tidemark.simulation.network.BandwidthLimits;
 import io.tidemark.simulation.network.Envelope;
 import io.tidemark.simulation.network.SimulatedNetwork;
 import io.tidemark.simulation.runtime.SeededRandom;
@@ -83,6 +84,7 @@ public final class FaultGenerator {
     cluster.getClients().forEach(client -> hostIds.add(client.getHostId()));
     hostIds.forEach(sender -> hostIds.forEach(receiver -> network.restoreLink(sender, receiver)));
     network.setConditions(network.getConditions().withoutFaults());
+    network.getBandwidthLimits().removeLimits();
     for (SimulatedNode node : nodes) {
       node.getFileSystem().cancelFaults();
       node.getFileSystem().setCapacityBytes(UNLIMITED_CAPACITY_BYTES);
@@ -147,6 +149,7 @@ public final class FaultGenerator {
         case ConsensusMessage.AppendEntries _ -> 0.02;
         default -> 0;
       };
+      case PeerMessage.Relay _ -> envelope.payload().isReadable() ? 0.05 : 0;
       case SnapshotResponse.SnapshotFlushed _,Response.Trimmed _ -> 0.5;
       case SessionResponse.Appended _ -> 0.05;
       default -> 0;
@@ -181,6 +184,7 @@ public final class FaultGenerator {
       }
       case CUT_LINK -> cutLinks(List.of(target.getNodeId()), List.of(drawHostId()), true, random.nextBoolean());
       case CONNECTION_RESET -> network.resetConnections(target.getNodeId(), drawHostId());
+      case LIMITED_BANDWIDTH -> (random.nextBoolean() ? cluster.getNodes() : List.of(target)).forEach(this::limitLinks);
       case CLOCK_JUMP -> target.shiftWallClock(
           Duration.ofMillis(random.drawLogUniform(1, 100_000_000) * (random.nextBoolean() ? 1 : -1)));
     }
@@ -225,6 +229,18 @@ public final class FaultGenerator {
     cluster.getTrace().writeLine(() -> "FAULT node " + node.getNodeId() + " has a full disk");
     injectTemporarily(() -> fileSystem.setCapacityBytes(fileSystem.getUsedBytes() + random.nextInt(-4096, 8192)),
         () -> fileSystem.setCapacityBytes(UNLIMITED_CAPACITY_BYTES));
+  }
+
+  /** Gives the links from {@code sender} to the other nodes different rates, so that routes reorder entries. */
+  private void limitLinks(SimulatedNode sender) {
+    int senderId = sender.getNodeId();
+    List<Integer> receiverIds = cluster.getNodes().stream().map(SimulatedNode::getNodeId).toList();
+    BandwidthLimits limits = network.getBandwidthLimits();
+    cluster.getTrace().writeLine(() -> "FAULT limits the bandwidth from node " + senderId);
+    injectTemporarily(
+        () -> receiverIds
+            .forEach(id -> limits.limitLink(senderId, id, (double) random.drawLogUniform(50_000, 3_000_000))),
+        () -> receiverIds.forEach(id -> limits.removeLimit(senderId, id)));
   }
 
   /** Each client is on one side, or reaches both. */

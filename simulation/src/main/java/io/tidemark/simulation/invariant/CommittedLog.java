@@ -201,7 +201,7 @@ public final class CommittedLog {
 
   /** Returns the committed batch whose first record has the offset. */
   @Nullable
-  ByteBuf findBatch(long baseOffset) {
+  public ByteBuf findBatch(long baseOffset) {
     return batchesByOffset.get(baseOffset);
   }
 

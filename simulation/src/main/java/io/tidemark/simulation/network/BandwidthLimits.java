@@ -30,6 +30,10 @@ public final class BandwidthLimits {
     limitLink(ANY_HOST_ID, hostId, hostBytesPerSecond);
   }
 
+  public void removeLimit(int senderId, int receiverId) {
+    bytesPerSecond.remove(new Resource(senderId, receiverId));
+  }
+
   public void removeLimits() {
     bytesPerSecond.clear();
   }

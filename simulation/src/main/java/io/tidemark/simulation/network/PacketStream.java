@@ -9,6 +9,8 @@ import java.util.function.BooleanSupplier;
 final class PacketStream {
   /** Connections that share a limited link take turns with this many bytes. */
   private static final int SEGMENT_BYTES = 16 << 10;
+  private static final int MIN_REPORTED_FRAME_BYTES = 64 << 10;
+  private static final long PROGRESS_INTERVAL_NANOS = 50_000_000;
 
   private record Packet(long arrivalNanos, int sizeBytes, Runnable onArrival) {}
 
@@ -16,15 +18,19 @@ final class PacketStream {
   private final int senderId;
   private final int receiverId;
   private final BooleanSupplier receiverAcceptsData;
+  private final Runnable onFrameProgress;
   private final Deque<Packet> packets = new ArrayDeque<>();
   /** The packets that wait for bandwidth, and have no arrival time yet. They follow {@link #packets}. */
   private final Deque<Packet> queuedPackets = new ArrayDeque<>();
   private int transmittedBytes;
   private boolean transmitting;
+  private long lastProgressNanos;
   private long undeliveredBytes;
   private boolean scheduled;
 
-  PacketStream(SimulatedNetwork network, int senderId, int receiverId, BooleanSupplier receiverAcceptsData) {
+  PacketStream(SimulatedNetwork network, int senderId, int receiverId, BooleanSupplier receiverAcceptsData,
+      Runnable onFrameProgress) {
+    this.onFrameProgress = onFrameProgress;
     this.network = network;
     this.senderId = senderId;
     this.receiverId = receiverId;
@@ -67,11 +73,12 @@ final class PacketStream {
         && (limits.isUnlimited() || queuedPackets.getFirst().sizeBytes() <= transmittedBytes)) {
       Packet packet = queuedPackets.removeFirst();
       transmittedBytes = Math.max(0, transmittedBytes - packet.sizeBytes());
-      long latencyNanos = network.drawLatencyNanos() + network.getOutputDelayNanos(senderId);
-      packets.add(new Packet(nowNanos + latencyNanos, packet.sizeBytes(), packet.onArrival()));
+      lastProgressNanos = nowNanos;
+      packets.add(new Packet(nowNanos + drawLatencyNanos(), packet.sizeBytes(), packet.onArrival()));
       scheduleDelivery();
     }
     if (!queuedPackets.isEmpty()) {
+      reportFrameProgress(nowNanos);
       int segmentBytes = computeSegmentBytes();
       transmittedBytes += segmentBytes;
       transmitting = true;
@@ -81,6 +88,20 @@ final class PacketStream {
             transmitSegment();
           });
     }
+  }
+
+  /** Tells the receiver that a large frame is partly transmitted, as often as the real transport does. */
+  private void reportFrameProgress(long nowNanos) {
+    if (transmittedBytes > 0 && queuedPackets.getFirst().sizeBytes() >= MIN_REPORTED_FRAME_BYTES
+        && nowNanos - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
+      lastProgressNanos = nowNanos;
+      packets.add(new Packet(nowNanos + drawLatencyNanos(), 0, onFrameProgress));
+      scheduleDelivery();
+    }
+  }
+
+  private long drawLatencyNanos() {
+    return network.drawLatencyNanos() + network.getOutputDelayNanos(senderId);
   }
 
   private int computeSegmentBytes() {

@@ -10,6 +10,7 @@ import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +23,7 @@ public final class ProcessNetwork implements Network {
   private final SimulatedNetwork network;
   private final int hostId;
   private final SimulatedProcess process;
-  private final List<EventLoop> eventLoops;
+  private final List<SimulatedEventLoop> eventLoops;
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private @Nullable Function<Connection, ConnectionListener> acceptor;
 
@@ -35,7 +36,12 @@ public final class ProcessNetwork implements Network {
 
   @Override
   public List<EventLoop> getEventLoops() {
-    return eventLoops;
+    return Collections.unmodifiableList(eventLoops);
+  }
+
+  @Override
+  public EventLoop addPrivateEventLoop() {
+    return eventLoops.getFirst().createSibling();
   }
 
   @Override

@@ -6,9 +6,11 @@ import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.util.NetUtil;
+import io.tidemark.protocol.frame.ConsensusBatches;
 import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
@@ -47,7 +49,8 @@ final class SimulatedConnection implements Connection {
     this.eventLoop = eventLoop;
     this.peerHostId = peerHostId;
     this.connectionId = connectionId;
-    output = new PacketStream(network, owner.getHostId(), peerHostId, () -> peer == null || peer.acceptsData());
+    output = new PacketStream(network, owner.getHostId(), peerHostId, () -> peer == null || peer.acceptsData(),
+        () -> Objects.requireNonNull(peer).receiveFrameProgress());
   }
 
   @Override
@@ -68,11 +71,32 @@ final class SimulatedConnection implements Connection {
     if (message instanceof PeerMessage.Hello hello) {
       sentHello = hello;
     }
-    Envelope envelope = new Envelope(owner.getHostId(), peerHostId, connectionId, requestId, message,
-        Unpooled.wrappedBuffer(frame, frame.length - payloadBytes, payloadBytes));
-    if (network.routeFrame(envelope, frame, () -> deliverOutOfOrder(message, frame))) {
+    ByteBuf sentPayload = Unpooled.wrappedBuffer(frame, frame.length - payloadBytes, payloadBytes);
+    if (message instanceof PeerMessage.ConsensusBatch batch) {
+      transmitBatch(requestId, batch, sentPayload);
+    } else if (routeFrame(requestId, message, sentPayload, frame)) {
       transmitFrame(frame);
     }
+  }
+
+  /** Observers, rules and faults apply to each message of a batch by itself. The others continue as one frame. */
+  private void transmitBatch(long requestId, PeerMessage.ConsensusBatch batch, ByteBuf payload) {
+    ByteBuf messages = Unpooled.buffer();
+    ByteBuf payloads = Unpooled.buffer();
+    ConsensusBatches.readMessages(batch, payload, (message, frames) -> {
+      if (routeFrame(0, message, frames, encodeFrame(0, message, List.of(frames.copy()), frames.readableBytes()))) {
+        ConsensusBatches.writeMessage(messages, message, frames.readableBytes());
+        payloads.writeBytes(frames, frames.readerIndex(), frames.readableBytes());
+      }
+    });
+    transmitFrame(encodeFrame(requestId, new PeerMessage.ConsensusBatch(ByteBufUtil.getBytes(messages)),
+        List.of(payloads), payloads.readableBytes()));
+  }
+
+  private boolean routeFrame(long requestId, Message message, ByteBuf payload, byte[] frame) {
+    Envelope envelope = new Envelope(owner.getHostId(), peerHostId, connectionId, requestId, message,
+        payload);
+    return network.routeFrame(envelope, frame, () -> deliverOutOfOrder(message, frame));
   }
 
   @Override
@@ -230,6 +254,19 @@ final class SimulatedConnection implements Connection {
         buffer.release();
       }
     });
+  }
+
+  private void receiveFrameProgress() {
+    if (!closed && acceptsData()) {
+      eventLoop.execute(() -> {
+        if (!closed) {
+          if (isAccepted && getQueuedBytes() == 0) {
+            send(0, Response.DONE);
+          }
+          getListener().onFrameProgress(this);
+        }
+      });
+    }
   }
 
   private void answerWithReset() {

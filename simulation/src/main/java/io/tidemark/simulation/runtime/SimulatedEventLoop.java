@@ -43,6 +43,11 @@ public final class SimulatedEventLoop implements EventLoop {
     scheduler = process.getScheduler();
   }
 
+  /** Returns another event loop of the same process. */
+  public SimulatedEventLoop createSibling() {
+    return new SimulatedEventLoop(process, maxTaskDelayNanos);
+  }
+
   @Override
   public void execute(Runnable task) {
     scheduler.submit(() -> enqueueTask(task));

@@ -23,11 +23,15 @@ final class CheckedSubscription implements SubscriptionListener {
   private @Nullable TidemarkException failure;
 
   CheckedSubscription(Actor owner, SubscriptionSpec spec) {
+    this(owner, spec, STRIPED_CHANCE);
+  }
+
+  CheckedSubscription(Actor owner, SubscriptionSpec spec, double stripedChance) {
     this.owner = owner;
     nextOffset = owner.context.log().resolveOffset(spec.fromOffset());
     maxCreditDelayNanos = owner.random.drawNanos(0.1, 500);
     subscription = owner.client.getAsyncClient().subscribe(owner.context.log(), spec, this);
-    if (owner.random.drawChance(STRIPED_CHANCE)) {
+    if (owner.random.drawChance(stripedChance)) {
       // A peer makes the subscription striped on any link. Other nodes stand in for proxies.
       subscription
           .setPeerShares(Map.of(owner.random.drawElement(owner.context.cluster().getNodes()).getInfo().address(),

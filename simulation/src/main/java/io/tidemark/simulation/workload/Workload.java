@@ -56,10 +56,22 @@ public final class Workload {
     }
   }
 
+  /** Starts readers in one process that take records from each other. */
+  public void startSharingReaders() {
+    Actor readers = new SharingReaders(context);
+    readers.scheduleStep(readers::start);
+  }
+
   /** Starts a user whose commands carry current and stale position tokens. */
   public void startPositionTokenUser() {
     Actor user = new PositionTokenUser(context);
     user.scheduleStep(user::start);
+  }
+
+  /** Adds a partitioned log. The cluster needs format 3. */
+  public void startPartitionOperator() {
+    Actor operator = new PartitionOperator(context);
+    operator.scheduleStep(operator::start);
   }
 
   /** Starts producers whose conditional appends race, and a reader of some of their keys. */

@@ -41,7 +41,7 @@ class FailoverCostTest {
     cluster.runFor(Duration.ofSeconds(4));
     cluster.getNetwork().addObserver(this::countFrame);
     // Each replica outside the rack also flushes the appended record.
-    long startFlushCount = countFlushes() + LOG_COUNT * 5L * 2 / 3;
+    long startFlushCount = cluster.countFlushes() + LOG_COUNT * 5L * 2 / 3;
     long startCpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     long startNanos = cluster.getNowNanos();
 
@@ -50,7 +50,7 @@ class FailoverCostTest {
 
     Duration duration = Duration.ofNanos(cluster.getNowNanos() - startNanos);
     double electionCount = (double) campaigns.stream().map(List::getFirst).distinct().count();
-    double flushCount = (countFlushes() - startFlushCount) / electionCount;
+    double flushCount = (cluster.countFlushes() - startFlushCount) / electionCount;
     double frameCount = frameCountsByType.values().stream().mapToLong(Long::longValue).sum() / electionCount;
     if (System.getProperty("scale.nodes") != null) {
       long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startCpuNanos;
@@ -119,10 +119,6 @@ class FailoverCostTest {
 
   private void appendToEachLog(List<AsyncSession> sessions) {
     cluster.awaitAll(sessions.stream().map(session -> session.append(null, new byte[100])).toList());
-  }
-
-  private long countFlushes() {
-    return cluster.getNodes().stream().mapToLong(node -> node.getFileSystem().getFlushCount()).sum();
   }
 
   private void countFrame(Envelope frame) {

@@ -232,10 +232,18 @@ final class LargeCluster {
     return (Response.NodeList) callAnyNode(new NodeRequest.ListNodes());
   }
 
-  /** Waits until all nodes have joined, and returns one session for each of the new logs log-0, log-1 and so on. */
-  List<AsyncSession> createLogsWithSessions(int logCount) {
+  void waitForAllNodes() {
     pollUntil("all nodes have joined",
         () -> listNodes().nodes().stream().filter(node -> node.capacityBytes() > 0).count() == nodes.size());
+  }
+
+  long countFlushes() {
+    return nodes.stream().mapToLong(node -> node.getFileSystem().getFlushCount()).sum();
+  }
+
+  /** Waits until all nodes have joined, and returns one session for each of the new logs log-0, log-1 and so on. */
+  List<AsyncSession> createLogsWithSessions(int logCount) {
+    waitForAllNodes();
     AsyncClient asyncClient = client.getAsyncClient();
     List<AsyncSession> sessions = new ArrayList<>();
     for (int start = 0; start < logCount; start += 100) {

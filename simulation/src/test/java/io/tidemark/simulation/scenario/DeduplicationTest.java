@@ -31,7 +31,10 @@ class DeduplicationTest extends Scenario {
     Producer pipelined = new Producer(cluster,
         cluster.createClient(ClientOptions.builder().batchesInFlight(batchCount)), log);
     MessageRule responses = dropAcknowledgements();
-    List<CompletableFuture<Long>> appends = pipelined.appendFor(ofMillis(10L * batchCount));
+    List<CompletableFuture<Long>> appends = Stream.generate(() -> {
+      cluster.runFor(ofMillis(2));
+      return pipelined.startAppend();
+    }).limit(batchCount).toList();
     runUntil("the commit of the whole window", () -> responses.getMatchCount() == batchCount);
 
     nodeA.kill();

@@ -1,6 +1,7 @@
 package io.tidemark.simulation.scenario;
 
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -9,8 +10,10 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.simulation.cluster.CheckedSession;
+import io.tidemark.simulation.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +30,7 @@ class FairOverloadTest extends Scenario {
   private int lastRecordId;
 
   FairOverloadTest() {
-    updateSettings(Map.of("segment-bytes", "2MiB"));
+    updateSettings(Map.of("segment-bytes", "2MiB", "max-bytes", "256MiB"));
     cluster.getNodes().forEach(sender -> cluster.getNodes().stream().filter(receiver -> receiver != sender)
         .forEach(receiver -> cluster.getNetwork().getBandwidthLimits().limitLink(sender.getNodeId(),
             receiver.getNodeId(), LINK_BYTES_PER_SECOND)));
@@ -65,10 +68,59 @@ class FairOverloadTest extends Scenario {
     cluster.runFor(OBSERVATION_TIME);
 
     assertThat(appends).allMatch(CompletableFuture::isDone);
-    List<ErrorCode> errors = appends.stream().filter(CompletableFuture::isCompletedExceptionally)
-        .map(append -> Failures.unwrapFailure(append.exceptionNow()).code()).toList();
+    List<ErrorCode> errors = listErrors(appends);
     assertThat(errors).containsOnly(ErrorCode.OVERLOADED);
     assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
+  }
+
+  @Test
+  void refusesASustainedExcessPromptlyByDefault() {
+    List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(appends).allMatch(CompletableFuture::isDone);
+    List<ErrorCode> errors = listErrors(appends);
+    assertThat(errors).containsOnly(ErrorCode.OVERLOADED);
+    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
+  }
+
+  @Test
+  void waitsOutASustainedExcessIfTheClientSetsATimeout() {
+    appendSteadily(ClientOptions.builder().overloadTimeout(TIMEOUT)).forEach(cluster::awaitResult);
+  }
+
+  @Test
+  void storesABulkLoadThatOutlastsTheDetectionOfAnExcess() {
+    long startNanos = cluster.getScheduler().getNowNanos();
+
+    startSessions(4, ClientOptions.builder(), 120).forEach(cluster::awaitResult);
+
+    assertThat(cluster.getScheduler().getNowNanos() - startNanos).isGreaterThan(ofSeconds(8).toNanos());
+  }
+
+  @Test
+  void failsNoSessionForTheBacklogOfAnOutage() {
+    List<SimulatedNode> majority = List.of(nodeB, nodeC, nodeD);
+    cluster.getScheduler().schedule(ofMillis(200).toNanos(), () -> majority.forEach(SimulatedNode::stallDisk));
+    cluster.getScheduler().schedule(ofMillis(1700).toNanos(), () -> majority.forEach(SimulatedNode::resumeDisk));
+
+    appendSteadily(ClientOptions.builder()).forEach(cluster::awaitResult);
+  }
+
+  /** Three sessions each append 4.2 MB/s for 6 s. */
+  private List<CompletableFuture<Long>> appendSteadily(ClientOptions.Builder options) {
+    List<CheckedSession> sessions = Stream.generate(() -> openSession(options)).limit(3).toList();
+    List<CompletableFuture<Long>> appends = new ArrayList<>();
+    for (long step = 0; step < 250; step++) {
+      sessions.forEach(session -> appends.addAll(startAppends(session, 1)));
+      cluster.runFor(ofMillis(24));
+    }
+    return appends;
+  }
+
+  private static List<ErrorCode> listErrors(List<CompletableFuture<Long>> appends) {
+    return appends.stream().filter(CompletableFuture::isCompletedExceptionally)
+        .map(append -> Failures.unwrapFailure(append.exceptionNow()).code()).toList();
   }
 
   private List<CompletableFuture<Long>> startSessions(int count, ClientOptions.Builder options, int recordCount) {

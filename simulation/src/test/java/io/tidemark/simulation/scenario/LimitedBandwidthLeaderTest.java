@@ -1,7 +1,6 @@
 package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import org.junit.jupiter.api.Tag;
@@ -24,9 +23,8 @@ class LimitedBandwidthLeaderTest extends Scenario {
     assertThat(cluster.awaitLeader(logId)).isNotSameAs(nodeA);
   }
 
-  /** A known issue: heartbeats wait in the links' queues for longer than the election timeout. */
   @Test
-  void expectedToFailKeepsLeaderWhileTheLoadSaturatesEveryThinLink() {
+  void keepsLeaderWhileTheLoadSaturatesEveryThinLink() {
     long term = getStatus(nodeA).term();
     cluster.getNodes().forEach(node -> cluster.getNodes().forEach(
         peer -> cluster.getNetwork().getBandwidthLimits().limitLink(node.getNodeId(), peer.getNodeId(), 100_000)));
@@ -35,7 +33,7 @@ class LimitedBandwidthLeaderTest extends Scenario {
 
     cluster.getNetwork().getBandwidthLimits().removeLimits();
     assertThat(producer.awaitAcknowledgements()).isGreaterThan(Duration.ofSeconds(1));
-    assertThatThrownBy(() -> assertThat(getStatus(nodeA).term()).isEqualTo(term)).isInstanceOf(AssertionError.class);
+    assertThat(getStatus(nodeA).term()).isEqualTo(term);
   }
 
   private void appendFor(Duration duration) {

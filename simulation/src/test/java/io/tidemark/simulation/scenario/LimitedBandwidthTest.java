@@ -2,8 +2,9 @@ package io.tidemark.simulation.scenario;
 
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.simulation.cluster.SimulatedNode;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,29 @@ class LimitedBandwidthTest extends LoadScenario {
   }
 
   @Test
+  @Tag("long")
+  void delaysNoAppendWhenAPausedFollowerResumes() {
+    measureLoad(1, ofMillis(300));
+    nodeB.pause();
+    measureLoad(1, ofMillis(1200));
+    nodeB.resume();
+
+    assertThat(measureLoad(1, ofMillis(1800)).getLatency(1)).isLessThan(ofMillis(50));
+    assertThat(getLagBytes(nodeB)).isLessThan(200_000);
+  }
+
+  @Test
+  void keepsRelayingWhileAMajorityOfDisksStalls() {
+    measureLoad(1, ofMillis(450));
+    List<SimulatedNode> stalledNodes = List.of(nodeB, nodeC, nodeD);
+    stalledNodes.forEach(SimulatedNode::stallDisk);
+    runLoad(0.1, ofMillis(500));
+    stalledNodes.forEach(SimulatedNode::resumeDisk);
+
+    assertThat(finishMeasurement().getCopies(nodeA)).isLessThan(2);
+  }
+
+  @Test
   void keepsAcknowledgedRecordsWhenARelayAndThenTheLeaderDie() {
     runLoad(0.7, ofMillis(150));
     nodeB.kill();
@@ -50,18 +74,27 @@ class LimitedBandwidthTest extends LoadScenario {
   @Test
   @Tag("long")
   void catchesUpFromOtherFollowersAtTheFullRate() {
-    assertThat(measureCatchUp().getCopies(nodeA)).isLessThan(2);
+    nodeB.kill();
+    measureLoad(1, ofMillis(1000));
+    startNode(nodeB);
+
+    Measurement catchUp = measureLoad(1, ofMillis(2000));
+
+    assertThat(catchUp.getLatency(0.99)).isLessThan(ofMillis(25));
+    assertThat(catchUp.getCopies(nodeA)).isLessThan(2);
     assertThat(getLagBytes(nodeB)).isLessThan(200_000);
   }
 
-  /** A known issue: the catch-up shares its routes with new entries. */
   @Test
   @Tag("long")
-  void expectedToFailCatchUpDelaysNoAppend() {
-    Measurement catchUp = measureCatchUp();
+  void delaysNoAppendWhileTwoFollowersCatchUp() {
+    List<SimulatedNode> rack = List.of(nodeB, nodeC);
+    rack.forEach(SimulatedNode::kill);
+    measureLoad(0.7, ofMillis(1000));
+    rack.forEach(this::startNode);
 
-    assertThatThrownBy(() -> assertThat(catchUp.getLatency(1)).isLessThan(ofMillis(25)))
-        .isInstanceOf(AssertionError.class);
+    assertThat(measureLoad(0.7, ofMillis(2000)).getLatency(1)).isLessThan(ofMillis(25));
+    assertThat(rack).allMatch(node -> getLagBytes(node) < 200_000);
   }
 
   @Test
@@ -75,12 +108,5 @@ class LimitedBandwidthTest extends LoadScenario {
 
     assertThat(cluster.awaitResult(barrier)).isTrue();
     assertThat(append).isNotDone();
-  }
-
-  private Measurement measureCatchUp() {
-    nodeB.kill();
-    measureLoad(1, ofMillis(1000));
-    startNode(nodeB);
-    return measureLoad(1, ofMillis(2000));
   }
 }

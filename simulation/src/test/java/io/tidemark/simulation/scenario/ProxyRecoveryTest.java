@@ -7,25 +7,18 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.simulation.cluster.SimulatedProxy;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Six proxies whose caches cover a fraction of a second. */
 @Tag("long")
 class ProxyRecoveryTest extends StripedReadScenario {
   ProxyRecoveryTest() {
     super(Environment.NETWORK_NAMESPACES);
   }
 
-  @BeforeEach
-  void startProxies() {
-    addProxies(6, 1, "6MiB");
-    measureReads(300);
-  }
-
   @Test
   void proxyWithSlowLinksIsReplacedAlthoughItFillsEveryWindow() {
+    startProxies("6MiB");
     int slowHostId = cluster.getProxies().getFirst().getHostId();
     cluster.getProxies()
         .forEach(proxy -> cluster.getNetwork().getBandwidthLimits().limitLink(slowHostId, proxy.getHostId(), 0.3e6));
@@ -39,6 +32,7 @@ class ProxyRecoveryTest extends StripedReadScenario {
 
   @Test
   void proxyBehindAllCachesCatchesUpWithoutMakingItsPeersFetchOldRecords() {
+    startProxies("6MiB");
     SimulatedProxy paused = cluster.getProxies().getFirst();
     paused.pause();
     runLoad(1, ofMillis(1_500));
@@ -56,5 +50,24 @@ class ProxyRecoveryTest extends StripedReadScenario {
 
     assertThat(fetchedOffsets).isEmpty();
     assertThat(readers.getFirst().servingNodeId).isEqualTo(paused.getHostId());
+  }
+
+  @Test
+  void proxiesThatWereAllPausedCatchUpUnderTheFullLoad() {
+    startProxies("96MiB");
+    cluster.getProxies().forEach(SimulatedProxy::pause);
+    runLoad(1, ofMillis(1_500));
+
+    cluster.getProxies().forEach(SimulatedProxy::start);
+    runLoad(1, ofMillis(3_000));
+
+    ReadMeasurement recovered = measureReads(200);
+    assertThat(recovered.getLagMillis(1)).isLessThan(50);
+    assertThat(recovered.replicaCopies()).isLessThan(2);
+  }
+
+  private void startProxies(String cacheSize) {
+    addProxies(6, 1, cacheSize);
+    measureReads(300);
   }
 }

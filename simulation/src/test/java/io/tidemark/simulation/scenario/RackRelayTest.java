@@ -136,17 +136,25 @@ class RackRelayTest {
       producer.appendFor(ofSeconds(6));
       producer.awaitOutcomes();
 
+      assertThat(framesWithEntries).isNotEmpty().allMatch(frame -> frame.senderId() == 3);
       assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
     }
 
     @Test
     void sendsDirectlyAfterCongestionOf400Millis() {
       congestLinks(400);
+      producer.appendFor(ofSeconds(1));
+      framesWithEntries.clear();
+      for (int step = 0; step < 50; step++) {
+        producer.startAppend(5000);
+        cluster.runFor(ofMillis(100));
+      }
 
+      assertThat(framesWithEntries).hasSize(200).allMatch(frame -> frame.senderId() == 3);
       assertThat(traceAppend()).containsExactlyInAnyOrder("3>1", "3>4", "3>2", "3>5");
     }
 
-    /** Appends 40 MB/s over slow links, and then at a low rate over fast ones. */
+    /** Appends 40 MB/s over slow links, and then makes them fast again. */
     private void congestLinks(int durationMillis) {
       cluster.getNetwork().setConditions(new NetworkConditions(ofMillis(20).toNanos(), 1 << 16, 0, 0, 0, 0));
       for (int step = 0; step < durationMillis / 10; step++) {
@@ -155,8 +163,6 @@ class RackRelayTest {
       }
       producer.awaitOutcomes();
       cluster.getNetwork().setConditions(NetworkConditions.RELIABLE);
-      producer.appendFor(ofSeconds(6));
-      producer.awaitOutcomes();
     }
   }
 }

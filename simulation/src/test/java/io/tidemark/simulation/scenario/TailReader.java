@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
@@ -21,15 +22,24 @@ final class TailReader implements SubscriptionListener {
   long nextOffset;
   int servingNodeId;
   int subscribeCount;
+  /** Whether the reader returns no credit. */
+  boolean paused;
 
   TailReader(Scenario scenario, long fromOffset) {
     this(scenario, fromOffset, ClientOptions.builder());
   }
 
   TailReader(Scenario scenario, long fromOffset, ClientOptions.Builder options) {
+    this(scenario, fromOffset, scenario.cluster.createClient(options));
+  }
+
+  TailReader(Scenario scenario, long fromOffset, SimulatedClient host) {
+    this(scenario, fromOffset, host, host.getAsyncClient());
+  }
+
+  TailReader(Scenario scenario, long fromOffset, SimulatedClient host, AsyncClient client) {
     this.scenario = scenario;
     nextOffset = fromOffset;
-    SimulatedClient host = scenario.cluster.createClient(options);
     hostId = host.getHostId();
     scenario.cluster.getNetwork().addObserver(frame -> {
       if (frame.receiverId() == host.getHostId() && frame.message() instanceof ReadResponse.Subscribed) {
@@ -37,14 +47,14 @@ final class TailReader implements SubscriptionListener {
         subscribeCount++;
       }
     });
-    subscription = host.getAsyncClient().subscribe(scenario.log, SubscriptionSpec.followFrom(fromOffset), this);
+    subscription = client.subscribe(scenario.log, SubscriptionSpec.followFrom(fromOffset), this);
   }
 
   @Override
   public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
     assertThat(fromOffset).isEqualTo(nextOffset);
     nextOffset = toOffset;
-    subscription.returnCredit(batches.readableBytes());
+    subscription.returnCredit(paused ? 0 : batches.readableBytes());
   }
 
   @Override

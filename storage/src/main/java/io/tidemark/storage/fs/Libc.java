@@ -23,7 +23,8 @@ import java.util.Locale;
  */
 @SuppressWarnings("restricted")
 enum Libc {
-  OPEN, CLOSE, PREAD, PWRITE, LSEEK, FDATASYNC, FSYNC, FTRUNCATE, FALLOCATE, POSIX_FADVISE, FLOCK, FCNTL, MKDIR, RENAME;
+  OPEN, CLOSE, PREAD, PWRITE, LSEEK, FDATASYNC, FSYNC, FTRUNCATE, FALLOCATE, POSIX_FADVISE, FLOCK, FCNTL, MKDIR, RENAME,
+  MMAP, MUNMAP, SYSCALL;
 
   static final int ENOENT = 2;
   static final int EINTR = 4;
@@ -48,11 +49,15 @@ enum Libc {
 
   /** Calls the function, again after EINTR, and returns its result or the negated errno. */
   long call(long first, long second, long third, long fourth) {
+    return call(first, second, third, fourth, 0, 0);
+  }
+
+  long call(long first, long second, long third, long fourth, long fifth, long sixth) {
     try (Arena arena = Arena.ofConfined()) {
       MemorySegment state = arena.allocate(Downcall.STATE_LAYOUT);
       while (true) {
-        long register = Downcall.invoke(address, state, first, second, third, fourth);
-        long result = this == PREAD || this == PWRITE || this == LSEEK ? register : (int) register;
+        long register = Downcall.invoke(address, state, first, second, third, fourth, fifth, sixth);
+        long result = this == PREAD || this == PWRITE || this == LSEEK || this == MMAP ? register : (int) register;
         int errno = (int) Downcall.ERRNO.get(state, 0L);
         if (result != -1) {
           return result;
@@ -110,7 +115,7 @@ enum Libc {
 
   /**
    * One method handle for all functions, because linking a signature costs startup time. On x86-64 and AArch64 the
-   * first four integer or pointer arguments each take one register, and a callee ignores those it does not declare.
+   * first six integer or pointer arguments each take one register, and a callee ignores those it does not declare.
    */
   private static final class Downcall {
     static final MemoryLayout STATE_LAYOUT = Linker.Option.captureStateLayout();
@@ -118,7 +123,7 @@ enum Libc {
 
     private static final long RTLD_DEFAULT = 0;
     private static final MethodHandle HANDLE = Linker.nativeLinker().downcallHandle(
-        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
+        FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG),
         Linker.Option.captureCallState("errno"));
 
     /** Resolves like the dynamic linker; the JDK's default lookup would skip a library in {@code LD_PRELOAD}. */
@@ -126,7 +131,7 @@ enum Libc {
       try (Arena arena = Arena.ofConfined()) {
         MemorySegment dlsym = Linker.nativeLinker().defaultLookup().findOrThrow("dlsym");
         long found =
-            invoke(dlsym, arena.allocate(STATE_LAYOUT), RTLD_DEFAULT, arena.allocateFrom(name).address(), 0, 0);
+            invoke(dlsym, arena.allocate(STATE_LAYOUT), RTLD_DEFAULT, arena.allocateFrom(name).address(), 0, 0, 0, 0);
         if (found == 0) {
           throw new IllegalStateException("the C library has no function " + name);
         }
@@ -136,14 +141,15 @@ enum Libc {
 
     static String describeErrno(int errno) {
       try (Arena arena = Arena.ofConfined()) {
-        long text = invoke(findFunction("strerror"), arena.allocate(STATE_LAYOUT), errno, 0, 0, 0);
+        long text = invoke(findFunction("strerror"), arena.allocate(STATE_LAYOUT), errno, 0, 0, 0, 0, 0);
         return MemorySegment.ofAddress(text).reinterpret(Long.MAX_VALUE).getString(0);
       }
     }
 
-    static long invoke(MemorySegment function, MemorySegment state, long first, long second, long third, long fourth) {
+    static long invoke(MemorySegment function, MemorySegment state, long first, long second, long third, long fourth,
+        long fifth, long sixth) {
       try {
-        return (long) HANDLE.invokeExact(function, state, first, second, third, fourth);
+        return (long) HANDLE.invokeExact(function, state, first, second, third, fourth, fifth, sixth);
       } catch (Throwable e) {
         throw new IllegalStateException("the native call of " + function + " failed", e);
       }

@@ -47,7 +47,7 @@ final class RealFileHandle implements FileHandle {
   public void write(ByteBuffer source, long position) throws IOException {
     transfer(Libc.PWRITE, source, position);
     if (source.hasRemaining()) {
-      throw new IOException(path + ": pwrite made no progress with " + source.remaining() + " bytes remaining");
+      checkWriteResult(0, source);
     }
   }
 
@@ -102,6 +102,17 @@ final class RealFileHandle implements FileHandle {
   /** Evicts the file's clean pages, which include those whose writeback failed. */
   void evictCachedPages() {
     Libc.POSIX_FADVISE.call(descriptor, 0, 0, POSIX_FADV_DONTNEED);
+  }
+
+  int getDescriptor() {
+    return (int) descriptor;
+  }
+
+  /** Fails unless {@code result}, a byte count or a negated errno, shows that a part of {@code source} was written. */
+  void checkWriteResult(long result, ByteBuffer source) throws IOException {
+    if (Libc.PWRITE.checkResult(result, path) == 0) {
+      throw new IOException(path + ": pwrite made no progress with " + source.remaining() + " bytes remaining");
+    }
   }
 
   boolean isDirect() {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,7 @@ public final class RealFileSystem implements FileSystem {
 
   private final AtomicBoolean directIo;
   private final @Nullable PacedDeleter deleter;
+  private volatile @Nullable RealFileHandle lastLock;
 
   /** Creates a file system that uses O_DIRECT. */
   public RealFileSystem() {
@@ -132,12 +134,18 @@ public final class RealFileSystem implements FileSystem {
     boolean locked = false;
     try {
       locked = handle.tryLock();
+      lastLock = locked ? handle : lastLock;
       return locked ? Optional.of(handle) : Optional.empty();
     } finally {
       if (!locked) {
         handle.close();
       }
     }
+  }
+
+  /** Opens an io_uring for {@code eventLoop}. The caller holds the lock of the last successful {@link #tryLock}. */
+  public IoUring openIoUring(Executor eventLoop) throws IOException {
+    return new IoUring(Objects.requireNonNull(lastLock), eventLoop);
   }
 
   @Override

@@ -4,18 +4,27 @@ import static io.tidemark.storage.fs.FileSystem.BLOCK_BYTES;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.tidemark.storage.fs.AsyncWriter;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.UnreadableBlockException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a byte sequence at any file position in whole blocks. The next write repeats the last, partial block with the
  * same leading bytes, which a torn write therefore cannot change. No large buffer is kept between writes.
  */
 public final class BlockWriter {
+  /** The most that {@link #startAppend} takes, so that it needs one transfer. */
+  public static final int MAX_ASYNC_BYTES = Blocks.MAX_TRANSFER_BYTES - BLOCK_BYTES;
+
+  /** The last write of a byte sequence. It holds one reference to {@code memory}, of which {@code buffer} is a view. */
+  private record Transfer(ByteBuf memory, ByteBuffer buffer, long position) {}
+
   private final FileHandle file;
   private final ByteBufAllocator allocator;
   /** The file's bytes from the last block boundary up to {@link #position}. */
@@ -59,6 +68,16 @@ public final class BlockWriter {
     writeBytes(parts, false);
   }
 
+  /** Like {@link #appendBytes} and a flush, without blocking. The parts are copied within this call. */
+  public void startAppend(List<ByteBuffer> parts, AsyncWriter writer, Consumer<@Nullable IOException> onDone)
+      throws IOException {
+    Transfer transfer = prepareLastTransfer(parts, false);
+    writer.writeDurably(file, transfer.buffer(), transfer.position(), failure -> {
+      transfer.memory().release();
+      onDone.accept(failure);
+    });
+  }
+
   /** Writes the parts and preserves the rest of the last block. */
   public void overwriteBytes(List<ByteBuffer> parts) throws IOException {
     writeBytes(parts, true);
@@ -74,6 +93,16 @@ public final class BlockWriter {
   }
 
   private void writeBytes(List<ByteBuffer> parts, boolean preserveRest) throws IOException {
+    Transfer transfer = prepareLastTransfer(parts, preserveRest);
+    try {
+      file.write(transfer.buffer(), transfer.position());
+    } finally {
+      transfer.memory().release();
+    }
+  }
+
+  /** Writes the earlier transfers, if the parts need several. */
+  private Transfer prepareLastTransfer(List<ByteBuffer> parts, boolean preserveRest) throws IOException {
     long endPosition = position;
     for (ByteBuffer part : parts) {
       endPosition += part.remaining();
@@ -102,8 +131,8 @@ public final class BlockWriter {
         buffer.get(buffer.position() - partialBytes, partialBlock, 0, partialBytes);
         buffer.put(partialBlock, partialBytes, BLOCK_BYTES - partialBytes);
       }
-      file.write(buffer.flip(), bufferPosition);
       position = endPosition;
+      return new Transfer(memory.retain(), buffer.flip(), bufferPosition);
     } finally {
       memory.release();
     }

@@ -12,7 +12,14 @@ import java.util.random.RandomGenerator;
  * @param writeExecutor runs log writes and flushes
  * @param maintenanceExecutor runs checkpoints, deletions, repairs, the preparation of segments and blob writes
  * @param readExecutor runs reads and scrubs
- * @param random seeds the segment salts; used only within the blocking methods of the data directory
+ * @param random seeds the segment salts; used only through {@link #drawSeed}
  */
 public record StorageContext(FileSystem fileSystem, Executor writeExecutor, Executor maintenanceExecutor,
-    Executor readExecutor, ByteBufAllocator allocator, RandomGenerator random) {}
+    Executor readExecutor, ByteBufAllocator allocator, RandomGenerator random) {
+  /** Draws from {@code random}, which need not be thread-safe. May be called from any thread. */
+  public long drawSeed() {
+    synchronized (random) {
+      return random.nextLong();
+    }
+  }
+}

@@ -1,6 +1,7 @@
 package io.tidemark.storage.segment;
 
 import io.tidemark.core.log.Entry;
+import io.tidemark.storage.fs.AsyncWriter;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
@@ -13,6 +14,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The open end of an unsealed segment. */
 public final class SegmentAppender implements Closeable {
@@ -23,6 +26,7 @@ public final class SegmentAppender implements Closeable {
   private final BlockWriter blocks;
   private final List<ByteBuffer> unwrittenParts = new ArrayList<>();
   private boolean flushRequired;
+  private boolean written;
 
   /** Continues the file at {@code position}; at 0, it begins with the segment's header. */
   public SegmentAppender(StorageContext context, Path path, Segment segment, long position) throws IOException {
@@ -71,12 +75,24 @@ public final class SegmentAppender implements Closeable {
     if (!unwrittenParts.isEmpty()) {
       blocks.appendBytes(unwrittenParts);
       unwrittenParts.clear();
+      written = true;
       flushRequired = true;
     }
     if (flushRequired) {
       flushRequired = false;
       file.flush();
     }
+  }
+
+  /** Only a blocking write finds out whether the file system allows direct I/O, so one must come first. */
+  public boolean canStartFlush(long sizeBytes) {
+    return written && sizeBytes <= BlockWriter.MAX_ASYNC_BYTES;
+  }
+
+  /** Like {@link #flush}, without blocking, if {@link #canStartFlush} allows the size of the buffered entries. */
+  public void startFlush(AsyncWriter writer, Consumer<@Nullable IOException> onDone) throws IOException {
+    blocks.startAppend(unwrittenParts, writer, onDone);
+    unwrittenParts.clear();
   }
 
   @Override

@@ -168,8 +168,9 @@ public final class SharedLogIndex {
     long count = 0;
     for (int runNumber = runs.size() - 1; runNumber >= 0
         && runs.get(runNumber).getEndPosition() > unsealedPosition; runNumber--) {
-      Extents extents = runs.get(runNumber).getLiveExtents();
-      count += extents.count() - extents.countEntriesBefore(unsealedPosition);
+      Run run = runs.get(runNumber);
+      count += run.getLiveCount()
+          - (run.firstPosition >= unsealedPosition ? 0 : run.getLiveExtents().countEntriesBefore(unsealedPosition));
     }
     return count;
   }

@@ -41,7 +41,7 @@ final class SharedSegmentPool {
     this.context = context;
     this.directory = directory;
     indexFiles = new SharedIndexFiles(context);
-    saltGenerator = new SplittableRandom(context.random().nextLong());
+    saltGenerator = new SplittableRandom(context.drawSeed());
     FileOperations.createDirectories(context.fileSystem(), directory);
     List<Path> paths = FileOperations.recoverDirectory(context.fileSystem(), directory).stream()
         .filter(name -> name.endsWith(SUFFIX)).map(directory::resolve).toList();

@@ -4,7 +4,6 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.io.StorageContext;
-import io.tidemark.storage.io.TaskScope;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -96,14 +95,9 @@ public final class SharedSegments implements Closeable {
     return totalBytes;
   }
 
-  /** Counts a replica's own write and flush while {@code task} runs. */
-  public void runPrivateFlush(TaskScope.IoTask task) throws IOException {
-    privateFlushCount.incrementAndGet();
-    try {
-      task.run();
-    } finally {
-      privateFlushCount.decrementAndGet();
-    }
+  /** Counts the start of a replica's own write and flush with 1, and its end with -1. */
+  public void addPrivateFlushes(int count) {
+    privateFlushCount.addAndGet(count);
   }
 
   /** Returns whether a further flush would compete with others. */

@@ -6,6 +6,7 @@ import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.storage.fs.AsyncWriter;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.io.Blocks;
 import io.tidemark.storage.io.MirroredFile;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -64,12 +66,42 @@ public final class LogWriter implements Closeable {
     this.spares = spares;
     this.space = space;
     this.hardStateFile = replica.hardStateFile();
-    this.saltGenerator = new SplittableRandom(context.random().nextLong());
+    this.saltGenerator = new SplittableRandom(context.drawSeed());
     this.directory = replica.directory();
     this.tail = replica.log().tail();
   }
 
   void writeBatch(List<WriteOperation> batch) throws IOException {
+    executeOperations(batch);
+    flushGroup();
+  }
+
+  /** Returns whether the batch only extends the open segment, by so little that {@link #startBatch} can take it. */
+  boolean canStartBatch(List<WriteOperation> batch) {
+    long sizeBytes = 0;
+    for (WriteOperation operation : batch) {
+      if (operation instanceof WriteOperation.Append(Entry entry) && !entry.header().startsSegment()) {
+        sizeBytes += entry.getSize();
+      } else if (!(operation instanceof WriteOperation.Flush)) {
+        return false;
+      }
+    }
+    return appender != null && sizeBytes > 0 && appender.canStartFlush(sizeBytes);
+  }
+
+  /** Like {@link #writeBatch}, without blocking. No other method may be called before {@code onDone}. */
+  void startBatch(List<WriteOperation> batch, AsyncWriter writer, Consumer<@Nullable IOException> onDone)
+      throws IOException {
+    executeOperations(batch);
+    Objects.requireNonNull(appender).startFlush(writer, failure -> {
+      if (failure == null) {
+        reportGroup();
+      }
+      onDone.accept(failure);
+    });
+  }
+
+  private void executeOperations(List<WriteOperation> batch) throws IOException {
     for (WriteOperation operation : batch) {
       switch (operation) {
         case WriteOperation.Append(Entry entry) -> appendEntry(entry);
@@ -108,7 +140,6 @@ public final class LogWriter implements Closeable {
         }
       }
     }
-    flushGroup();
   }
 
   @Override
@@ -222,6 +253,10 @@ public final class LogWriter implements Closeable {
       context.fileSystem().flushDirectory(directory.getPath());
       directoryFlushNeeded = false;
     }
+    reportGroup();
+  }
+
+  private void reportGroup() {
     unflushedBytes = 0;
     waitingCallbacks.forEach(scope::postCallback);
     waitingCallbacks.clear();

@@ -26,7 +26,7 @@ class StorageCrashTest {
   private static final int ROUND_COUNT = 4;
   private static final int STEP_COUNT = 120;
 
-  @Property(tries = 20, shrinking = ShrinkingMode.OFF, seed = "1")
+  @Property(tries = 25, shrinking = ShrinkingMode.OFF, seed = "1")
   void survivesPowerLossAfterEveryFileOperation(@ForAll long seed, @ForAll boolean sharesFlushes) throws IOException {
     boolean crashed = true;
     for (int operationCount = 0; crashed; operationCount++) {
@@ -39,7 +39,7 @@ class StorageCrashTest {
     }
   }
 
-  @Property(tries = 300, shrinking = ShrinkingMode.OFF, seed = "1")
+  @Property(tries = 375, shrinking = ShrinkingMode.OFF, seed = "1")
   void survivesRepeatedCrashesIncludingDuringRecovery(@ForAll long seed, @ForAll boolean sharesFlushes)
       throws IOException {
     RandomGenerator random = new SplittableRandom(seed);
@@ -81,7 +81,7 @@ class StorageCrashTest {
     assertThat(recoveredIndexes).as("completed, undone and torn truncations").contains(2L, 8L).hasSizeGreaterThan(2);
   }
 
-  @Property(tries = 300, shrinking = ShrinkingMode.OFF, seed = "1")
+  @Property(tries = 375, shrinking = ShrinkingMode.OFF, seed = "1")
   void recoversOnlyDurableDataAfterFailedFlush(@ForAll long seed, @ForAll boolean sharesFlushes) throws IOException {
     StorageFixture fixture = createFixture(seed, sharesFlushes);
     StorageWorkload workload = new StorageWorkload(fixture, seed);
@@ -112,7 +112,7 @@ class StorageCrashTest {
     }
   }
 
-  @Property(tries = 200, shrinking = ShrinkingMode.OFF, seed = "1")
+  @Property(tries = 250, shrinking = ShrinkingMode.OFF, seed = "1")
   void releasesEverythingWhenClosedWithOperationsInProgress(@ForAll long seed, @ForAll boolean sharesFlushes)
       throws IOException {
     StorageFixture fixture = createFixture(seed, sharesFlushes);
@@ -165,7 +165,12 @@ class StorageCrashTest {
   }
 
   private static StorageFixture createFixture(long seed, boolean sharesFlushes) throws IOException {
-    return sharesFlushes ? StorageFixture.createWithSharedFlush(seed) : new StorageFixture(seed);
+    StorageFixture fixture = sharesFlushes ? StorageFixture.createWithSharedFlush(seed) : new StorageFixture(seed);
+    if (Math.floorMod(seed, 5) == 3) {
+      fixture.writesAsynchronously = true;
+      fixture.restartProcess();
+    }
+    return fixture;
   }
 
   private static void crashRandomly(StorageFixture fixture, RandomGenerator random) {

@@ -46,6 +46,8 @@ final class StorageFixture implements StorageListener {
   final List<Long> damagedCheckpoints = new ArrayList<>();
   ReplicaStore store;
   boolean maintenancePaused;
+  /** Applies from the next opening of the replica. */
+  boolean writesAsynchronously;
 
   private final SharedFlushOptions sharedFlushOptions;
   private final RandomGenerator random;
@@ -131,15 +133,22 @@ final class StorageFixture implements StorageListener {
   }
 
   RecoveredLog openReplica() throws IOException {
-    store = openDirectory().openReplica(DESCRIPTOR, loopTasks::add, this);
-    return store.getRecoveredLog();
+    openDirectory();
+    return openStore();
   }
 
   /** Closes and opens the replica within one process, as a node does after a full disk. */
   RecoveredLog reopenReplica() throws IOException {
     failures.clear();
     awaitCompletion(store::close);
+    return openStore();
+  }
+
+  private RecoveredLog openStore() throws IOException {
     store = directory.openReplica(DESCRIPTOR, loopTasks::add, this);
+    if (writesAsynchronously) {
+      store.setAsyncWriter(new SimulatedAsyncWriter(poolTasks::add, loopTasks::add));
+    }
     return store.getRecoveredLog();
   }
 

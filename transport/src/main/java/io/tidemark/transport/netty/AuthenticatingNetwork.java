@@ -33,6 +33,11 @@ final class AuthenticatingNetwork implements Network {
   }
 
   @Override
+  public EventLoop addPrivateEventLoop() {
+    return network.addPrivateEventLoop();
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return network.getAllocator();
   }
@@ -47,7 +52,13 @@ final class AuthenticatingNetwork implements Network {
 
   @Override
   public void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException {
-    network.listen(address, acceptor, credentials.tls());
+    listen(address, getEventLoops(), acceptor);
+  }
+
+  @Override
+  public void listen(Address address, List<EventLoop> eventLoops, Function<Connection, ConnectionListener> acceptor)
+      throws IOException {
+    network.listen(address, eventLoops, acceptor, credentials.tls());
   }
 
   @Override

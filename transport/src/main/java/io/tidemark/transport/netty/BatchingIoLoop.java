@@ -3,7 +3,7 @@ package io.tidemark.transport.netty;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.ArrayDeque;
-import java.util.Queue;
+import java.util.Deque;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class BatchingIoLoop extends SingleThreadIoEventLoop {
   private static final long TASK_PHASE_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
-  private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private final Deque<Runnable> flushTasks = new ArrayDeque<>();
   private final BusyPolling polling = new BusyPolling();
   private final LoadMeter loadMeter = new LoadMeter(System.nanoTime());
   private int remainingInitialTaskCount;
@@ -34,6 +34,11 @@ final class BatchingIoLoop extends SingleThreadIoEventLoop {
   /** Runs {@code flushTask} at the end of the current iteration. Call it on this loop. */
   void addFlushTask(Runnable flushTask) {
     flushTasks.add(flushTask);
+  }
+
+  /** Like {@link #addFlushTask}, but before the others. */
+  void addFirstFlushTask(Runnable flushTask) {
+    flushTasks.addFirst(flushTask);
   }
 
   void setMinIterationInterval(long intervalNanos) {

@@ -2,6 +2,8 @@ package io.tidemark.transport.netty;
 
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.epoll.EpollIoOps;
+import io.netty.channel.unix.FileDescriptor;
 import io.tidemark.transport.EventLoop;
 import java.util.HashSet;
 import java.util.List;
@@ -28,6 +30,11 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public void execute(Runnable task) {
     tryExecute(task);
+  }
+
+  @Override
+  public void executeBeforeFlush(Runnable task) {
+    ioLoop.addFirstFlushTask(task);
   }
 
   @Override
@@ -63,6 +70,16 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public void setReplyDue(boolean isDue) {
     ioLoop.setReplyDue(isDue);
+  }
+
+  @Override
+  public boolean watchDescriptor(int descriptor, Runnable onReadable) {
+    if (!ioLoop.isCompatible(WatchedDescriptor.class)) {
+      return false;
+    }
+    ioLoop.register(new WatchedDescriptor(new FileDescriptor(descriptor), onReadable)).syncUninterruptibly().getNow()
+        .submit(EpollIoOps.EPOLLIN);
+    return true;
   }
 
   @Override

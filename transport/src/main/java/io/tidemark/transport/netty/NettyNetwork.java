@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadFactory;
@@ -45,7 +46,11 @@ public final class NettyNetwork implements Network {
   private final SocketProvider socketProvider;
   private final ByteBufAllocator allocator;
   private final List<NettyEventLoop> eventLoops;
+  /** Also has the private event loops. */
+  private final List<NettyEventLoop> allEventLoops = new CopyOnWriteArrayList<>();
+  private final ThreadFactory threadFactory;
   private final ExecutorService resolverExecutor;
+  private boolean closed;
 
   NettyNetwork(String threadNamePrefix, int eventLoopCount, SocketProvider socketProvider, ByteBufAllocator allocator) {
     if (eventLoopCount < 1) {
@@ -53,9 +58,8 @@ public final class NettyNetwork implements Network {
     }
     this.socketProvider = socketProvider;
     this.allocator = allocator;
-    ThreadFactory threadFactory = new DefaultThreadFactory(threadNamePrefix, true);
-    eventLoops = Stream.generate(() -> new BatchingIoLoop(threadFactory, socketProvider.createIoHandlerFactory()))
-        .limit(eventLoopCount).map(NettyEventLoop::new).toList();
+    threadFactory = new DefaultThreadFactory(threadNamePrefix, true);
+    eventLoops = Stream.generate(this::createEventLoop).limit(eventLoopCount).toList();
     // One thread per pending lookup, so that a slow name does not delay the others.
     resolverExecutor = new ThreadPoolExecutor(0, Integer.MAX_VALUE, RESOLVER_IDLE_SECONDS, TimeUnit.SECONDS,
         new SynchronousQueue<>(), new DefaultThreadFactory(threadNamePrefix + "-resolver", true),
@@ -74,6 +78,17 @@ public final class NettyNetwork implements Network {
   }
 
   @Override
+  public synchronized EventLoop addPrivateEventLoop() {
+    return closed ? eventLoops.get(0) : createEventLoop();
+  }
+
+  private NettyEventLoop createEventLoop() {
+    var eventLoop = new NettyEventLoop(new BatchingIoLoop(threadFactory, socketProvider.createIoHandlerFactory()));
+    allEventLoops.add(eventLoop);
+    return eventLoop;
+  }
+
+  @Override
   public ByteBufAllocator getAllocator() {
     return allocator;
   }
@@ -85,7 +100,7 @@ public final class NettyNetwork implements Network {
   }
 
   Connection connect(Address address, EventLoop eventLoop, ConnectionListener listener, Optional<TlsContext> tls) {
-    if (!(eventLoop instanceof NettyEventLoop nettyEventLoop) || !eventLoops.contains(nettyEventLoop)) {
+    if (!(eventLoop instanceof NettyEventLoop nettyEventLoop) || !allEventLoops.contains(nettyEventLoop)) {
       throw new IllegalArgumentException("eventLoop=" + eventLoop + " is not one of this network's event loops");
     }
     return new Connector(address, nettyEventLoop, socketProvider, allocator, tls).start(listener, resolverExecutor);
@@ -93,10 +108,18 @@ public final class NettyNetwork implements Network {
 
   @Override
   public void listen(Address address, Function<Connection, ConnectionListener> acceptor) throws IOException {
-    listen(address, acceptor, Optional.empty());
+    listen(address, getEventLoops(), acceptor);
   }
 
-  void listen(Address address, Function<Connection, ConnectionListener> acceptor, Optional<TlsContext> tls)
+  @Override
+  public void listen(Address address, List<EventLoop> connectionLoops,
+      Function<Connection, ConnectionListener> acceptor)
+      throws IOException {
+    listen(address, connectionLoops, acceptor, Optional.empty());
+  }
+
+  void listen(Address address, List<EventLoop> connectionLoops, Function<Connection, ConnectionListener> acceptor,
+      Optional<TlsContext> tls)
       throws IOException {
     InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
     if (socketAddress.isUnresolved()) {
@@ -107,7 +130,8 @@ public final class NettyNetwork implements Network {
     // By default the epoll transport takes each accept for a short read, and stops after one connection.
     channel.config().setRecvByteBufAllocator(new ServerChannelRecvByteBufAllocator().respectMaybeMoreData(false)
         .maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION));
-    channel.pipeline().addLast(new Acceptor(eventLoops, allocator, acceptor, tls));
+    channel.pipeline().addLast(
+        new Acceptor(eventLoops.stream().filter(connectionLoops::contains).toList(), allocator, acceptor, tls));
     ChannelFuture result = eventLoops.get(0).registerChannel(channel).awaitUninterruptibly();
     if (result.isSuccess()) {
       result = channel.bind(socketAddress).addListener(ChannelFutureListener.CLOSE_ON_FAILURE).awaitUninterruptibly();
@@ -125,10 +149,13 @@ public final class NettyNetwork implements Network {
   /** Unless the caller is one of the event loops, returns once the listeners are notified and the ports are free. */
   @Override
   public void close() {
-    eventLoops.forEach(NettyEventLoop::stop);
+    synchronized (this) {
+      closed = true;
+    }
+    allEventLoops.forEach(NettyEventLoop::stop);
     resolverExecutor.shutdown();
-    if (eventLoops.stream().noneMatch(NettyEventLoop::inEventLoop)) {
-      eventLoops.forEach(NettyEventLoop::awaitTermination);
+    if (allEventLoops.stream().noneMatch(NettyEventLoop::inEventLoop)) {
+      allEventLoops.forEach(NettyEventLoop::awaitTermination);
     }
   }
 }
