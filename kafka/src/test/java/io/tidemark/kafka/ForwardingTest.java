@@ -93,6 +93,10 @@ class ForwardingTest {
       Requests.identifyAsJavaClient(named);
       waitUntil(() -> listLeaderIds(named, first, second).equals(List.of(1, 2)));
       assertThat(listLeaderIds(unnamed, first, second)).isIn(List.of(1, 1), List.of(2, 2));
+      // kafkajs asks for all topics when it connects, and sends by that answer if its next Metadata request fails.
+      MetadataResponseData allTopics = unnamed.call(new MetadataRequestData().setTopics(null));
+      assertThat(allTopics.topics().find(first).partitions().getFirst().leaderId())
+          .isEqualTo(allTopics.topics().find(second).partitions().getFirst().leaderId());
       long producerId = allocateProducerId(unnamed);
       assertThat(produceBatch(named, second, createBatch(producerId, 0, 0, "a")).errorCode())
           .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());

@@ -59,13 +59,12 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
         ? describeAllTopics()
         : Futures.mapAll(names.stream().distinct().toList(),
             name -> caller.resolvePartitions(name).thenCompose(responses -> describeTopic(name, responses)))
-            .thenApply(MetadataHandler::flattenTopics)
-            .thenApply(found -> caller.hasSingleBroker() ? assignSingleBroker(found) : found);
+            .thenApply(MetadataHandler::flattenTopics);
     // Tools that list all topics or none, and admin clients, would send a proxy the requests that it does not answer.
     CompletableFuture<List<ProxyBrokers.Broker>> listedProxies =
         names == null || names.isEmpty() || request.hasAdminClientId() ? CompletableFuture.completedFuture(List.of())
             : proxies.listBrokers();
-    return partitions
+    return partitions.thenApply(found -> caller.hasSingleBroker() ? assignSingleBroker(found) : found)
         .thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(partition -> partition.leaderId() >= 0))
             .thenCombine(listedProxies, (isolation, nearProxies) -> {
               List<NodeInfo> brokers = isolation.map(this::redirectClient)
