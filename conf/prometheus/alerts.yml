@@ -1,4 +1,4 @@
-# Each alert has a runbook in docs/monitoring.md. A job is one cluster, and TidemarkNodeDown expects it to be named
+# Each alert has a runbook in docs/guide/monitoring.md. A job is one cluster, and TidemarkNodeDown expects it to be named
 # "tidemark". Alerts on a log drop the instance label. Only a log's leader reports the log and consumer
 # series, so an alert on them keeps its state, through ALERTS, while the log has replicas but no scraped leader.
 groups:
@@ -10,7 +10,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Node {{ $labels.instance }} does not answer
-          runbook: docs/monitoring.md#tidemarknodedown
+          runbook: docs/guide/monitoring.md#tidemarknodedown
 
       - alert: TidemarkLogHasNoLeader
         expr: max by (job, log) (tidemark_replica_leader_id) == 0
@@ -18,7 +18,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Log {{ $labels.log }} has no leader and accepts no appends
-          runbook: docs/monitoring.md#tidemarkloghasnoleader
+          runbook: docs/guide/monitoring.md#tidemarkloghasnoleader
 
       - alert: TidemarkLogHasNoSpareVoter
         expr: |
@@ -31,7 +31,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Log {{ $labels.log }} stops if one more voter fails
-          runbook: docs/monitoring.md#tidemarkloghasnosparevoter
+          runbook: docs/guide/monitoring.md#tidemarkloghasnosparevoter
 
       - alert: TidemarkLogUnderReplicated
         expr: |
@@ -42,7 +42,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Log {{ $labels.log }} has lacked a voter for 15 minutes
-          runbook: docs/monitoring.md#tidemarklogunderreplicated
+          runbook: docs/guide/monitoring.md#tidemarklogunderreplicated
 
       - alert: TidemarkAppendsRefused
         expr: |
@@ -52,7 +52,7 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Log {{ $labels.log }} has used its budget and refuses appends
-          runbook: docs/monitoring.md#tidemarkappendsrefused
+          runbook: docs/guide/monitoring.md#tidemarkappendsrefused
 
       - alert: TidemarkArchiveBehind
         expr: |
@@ -62,7 +62,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The archive of log {{ $labels.log }} fails or is behind
-          runbook: docs/monitoring.md#tidemarkarchivebehind
+          runbook: docs/guide/monitoring.md#tidemarkarchivebehind
 
       - alert: TidemarkRefusalExpected
         expr: |
@@ -73,7 +73,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Log {{ $labels.log }} will refuse appends within 2 hours
-          runbook: docs/monitoring.md#tidemarkrefusalexpected
+          runbook: docs/guide/monitoring.md#tidemarkrefusalexpected
 
       - alert: TidemarkEvictionExpected
         expr: |
@@ -84,7 +84,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Log {{ $labels.log }} will evict a consumer within an hour
-          runbook: docs/monitoring.md#tidemarkevictionexpected
+          runbook: docs/guide/monitoring.md#tidemarkevictionexpected
 
       - alert: TidemarkConsumerEvicted
         expr: |
@@ -94,7 +94,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Consumer {{ $labels.consumer }} of log {{ $labels.log }} was evicted
-          runbook: docs/monitoring.md#tidemarkconsumerevicted
+          runbook: docs/guide/monitoring.md#tidemarkconsumerevicted
 
       - alert: TidemarkConsumerAwaitsResume
         expr: |
@@ -105,7 +105,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Consumer {{ $labels.consumer }} of log {{ $labels.log }} refuses Kafka commits until 'consumer resume'
-          runbook: docs/monitoring.md#tidemarkconsumerawaitsresume
+          runbook: docs/guide/monitoring.md#tidemarkconsumerawaitsresume
 
       - alert: TidemarkConsumerLagging
         expr: |
@@ -117,7 +117,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Consumer {{ $labels.consumer }} is over an hour behind log {{ $labels.log }}
-          runbook: docs/monitoring.md#tidemarkconsumerlagging
+          runbook: docs/guide/monitoring.md#tidemarkconsumerlagging
 
       - alert: TidemarkSlowFlushes
         expr: histogram_quantile(0.99, rate(tidemark_flush_latency_seconds_bucket[5m])) > 0.5
@@ -125,7 +125,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 1% of the flushes on {{ $labels.instance }} take more than 500 ms
-          runbook: docs/monitoring.md#tidemarkslowflushes
+          runbook: docs/guide/monitoring.md#tidemarkslowflushes
 
       - alert: TidemarkSlowCommits
         expr: histogram_quantile(0.99, rate(tidemark_commit_latency_seconds_bucket[5m])) > 0.1
@@ -133,14 +133,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Over 1% of the commits on {{ $labels.instance }} take more than 100 ms
-          runbook: docs/monitoring.md#tidemarkslowcommits
+          runbook: docs/guide/monitoring.md#tidemarkslowcommits
 
       - alert: TidemarkFrequentElections
         expr: max by (job, log) (changes(tidemark_replica_term[10m])) > 4
         labels: {severity: warning}
         annotations:
           summary: Log {{ $labels.log }} has had more than 4 elections in 10 minutes
-          runbook: docs/monitoring.md#tidemarkfrequentelections
+          runbook: docs/guide/monitoring.md#tidemarkfrequentelections
 
       - alert: TidemarkRecoveryStalled
         expr: |
@@ -151,7 +151,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The replica of log {{ $labels.log }} on {{ $labels.instance }} is not recovering
-          runbook: docs/monitoring.md#tidemarkrecoverystalled
+          runbook: docs/guide/monitoring.md#tidemarkrecoverystalled
 
       - alert: TidemarkDiskAlmostFull
         expr: tidemark_disk_free_bytes / tidemark_disk_size_bytes < 0.02
@@ -159,14 +159,14 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The file system of {{ $labels.instance }} has less than 2% free
-          runbook: docs/monitoring.md#tidemarkdiskalmostfull
+          runbook: docs/guide/monitoring.md#tidemarkdiskalmostfull
 
       - alert: TidemarkCertificateExpiring
         expr: tidemark_certificate_expiry_timestamp_seconds - time() < 14 * 86400
         labels: {severity: warning}
         annotations:
           summary: The certificate of {{ $labels.instance }} expires within 14 days
-          runbook: docs/monitoring.md#tidemarkcertificateexpiring
+          runbook: docs/guide/monitoring.md#tidemarkcertificateexpiring
 
       - alert: TidemarkProxyLagging
         expr: min by (job, proxy) (tidemark_proxy_lag_records) > 10000
@@ -174,7 +174,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The read proxy at {{ $labels.proxy }} is {{ $value }} records behind
-          runbook: docs/monitoring.md#tidemarkproxylagging
+          runbook: docs/guide/monitoring.md#tidemarkproxylagging
 
       - alert: TidemarkProxyMissing
         expr: max by (job, proxy) (tidemark_proxy_readers offset 15m) unless on (job, proxy) tidemark_proxy_readers
@@ -182,7 +182,7 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: No node hears from the read proxy at {{ $labels.proxy }} any more
-          runbook: docs/monitoring.md#tidemarkproxymissing
+          runbook: docs/guide/monitoring.md#tidemarkproxymissing
 
       - alert: TidemarkReadersLimited
         expr: tidemark_reader_limit_bytes_per_second < +Inf
@@ -190,4 +190,4 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: Readers request more than {{ $labels.instance }} can send without delaying appends
-          runbook: docs/monitoring.md#tidemarkreaderslimited
+          runbook: docs/guide/monitoring.md#tidemarkreaderslimited

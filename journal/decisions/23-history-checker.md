@@ -75,7 +75,7 @@ evictable. One in three is now protected.
 - No torn sectors, volatile device cache, failed flush, ENOSPC or clock jump. The simulator has those.
 - An append with an unknown outcome could commit after the final read, and would then go unchecked.
 - Reading the code showed one limit that no run reaches: a log remembers 512 command responses, so a command that is
-  retried after more than that is applied again. docs/guarantees.md states it.
+  retried after more than that is applied again. docs/reference/guarantees.md states it.
 
 ## On separate machines
 

@@ -2,7 +2,7 @@
 
 ## What following the manual found
 
-The commands of docs/operations.md ran in one mount namespace per node, as the user `tidemark`.
+The commands of docs/guide/operations.md ran in one mount namespace per node, as the user `tidemark`.
 
 | Finding | Fix |
 | --- | --- |

@@ -52,7 +52,7 @@ fault caused one election, the rack did not hold the leader, and no append faile
 | `rolling-restart`, D2 and D4, with the smaller batches | The same | 69; 52 | 22; 7 |
 
 The delay during the rack's catch-up is longer than in the runs below, and its cause was not isolated. These are from commit `1e36388`,
-and so predate the [warm-up](../../docs/operations.md#warm-up).
+and so predate the [warm-up](../../docs/guide/operations.md#warm-up).
 
 | | A13 | B1 | A17 |
 | --- | --- | --- | --- |

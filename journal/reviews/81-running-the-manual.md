@@ -1,7 +1,7 @@
 # Running the manual
 
 The examples of the README and of the pages on the command line, HTTP, Kafka, security, clients, clusters and operations ran against
-local clusters, with other ports and paths. A Python script that follows docs/protocol.md opened a session, appended, retried and
+local clusters, with other ports and paths. A Python script that follows docs/reference/protocol.md opened a session, appended, retried and
 subscribed. systemd, Docker and `ssh` did not run.
 
 ## An acknowledgement without a record

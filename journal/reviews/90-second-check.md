@@ -48,7 +48,7 @@ requests for membership changes.
 
 ## A run on separate machines
 
-Five machines of 4 cores, installed from the archive of `587b991` with TLS by the steps of `docs/operations.md`. They have
+Five machines of 4 cores, installed from the archive of `587b991` with TLS by the steps of `docs/guide/operations.md`. They have
 no systemd, so the unit's command was started by hand as the user `tidemark`, and `/var/lib/tidemark` was a symbolic link
 to the data disk. The nodes had `shared-flush=always` and `rack-relay=always`. A sixth machine ran
 `record --duration 215s --logs 4 --rate 3000`.

@@ -8,7 +8,7 @@ classes with several jobs, repeated code, unused code and vague names.
 It is short where it decides anything: `Sequencer`, `ReplicaLog`, `Leader.advanceCommit`, `Applier`, `FanOut`. What was hard
 to find were the classes that only pass it on: three between the connection and the sequencer, and five inside storage.
 Each has a reason (surviving a full disk, the event loop's turns, the choice of flush, the thread handoff, alignment), so
-they stay, and `docs/architecture.md` now names them.
+they stay, and `docs/internals/architecture.md` now names them.
 
 ## Changed
 

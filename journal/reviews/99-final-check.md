@@ -1,6 +1,6 @@
 # The final check
 
-The brief's five promises map to the checker's verdicts as follows. The other verdicts cover what docs/guarantees.md adds.
+The brief's five promises map to the checker's verdicts as follows. The other verdicts cover what docs/reference/guarantees.md adds.
 
 | Promise | Verdicts |
 | --- | --- |

@@ -12,4 +12,4 @@ that the three records were its sequences 2,073 to 2,075, stored once and in ord
 Such a record now counts as an unknown outcome, and the suite also requires that a reader has seen it. An independent model-run review
 found that as strict for loss, duplicates and order, and found the same fault in the parser of kcat's output, which is fixed too.
 
-Left: these records skip `REAL_TIME_ORDER`, no test forces this case, and docs/kafka.md names only the other cause of a missing offset.
+Left: these records skip `REAL_TIME_ORDER`, no test forces this case, and docs/guide/kafka.md names only the other cause of a missing offset.

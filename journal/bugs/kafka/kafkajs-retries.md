@@ -10,7 +10,7 @@ Found by an independent model-run test of the Kafka clients. **Open:** the cause
 | Error 44 after a rejoin | That retrier sends the old offset with the new generation | The request equals a valid commit |
 | A request fails during an election | `retry/defaults.js` allows five retries, about 9 s; `index.js` gives a consumer five whatever the client has | Not tried: holding the request until there is a leader |
 
-These follow from the source; no such response was built. [docs/kafka.md](../../../docs/kafka.md#settings) prescribes one `send()` per log, and
+These follow from the source; no such response was built. [docs/guide/kafka.md](../../../docs/guide/kafka.md#settings) prescribes one `send()` per log, and
 `autoCommit` or `commitOffsetsIfNecessary`, which bypass that retrier.
 
 ## The test driver hid this

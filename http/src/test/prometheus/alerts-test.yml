@@ -19,7 +19,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, instance: a}
             exp_annotations:
               summary: Node a does not answer
-              runbook: docs/monitoring.md#tidemarknodedown
+              runbook: docs/guide/monitoring.md#tidemarknodedown
 
   - name: TidemarkLogHasNoLeader
     interval: 1m
@@ -40,7 +40,7 @@ tests:
           - exp_labels: {job: tidemark, severity: critical, log: orders}
             exp_annotations:
               summary: Log orders has no leader and accepts no appends
-              runbook: docs/monitoring.md#tidemarkloghasnoleader
+              runbook: docs/guide/monitoring.md#tidemarkloghasnoleader
 
   - name: TidemarkLogHasNoSpareVoter
     interval: 1m
@@ -65,7 +65,7 @@ tests:
           - exp_labels: {job: tidemark, severity: critical, log: orders}
             exp_annotations:
               summary: Log orders stops if one more voter fails
-              runbook: docs/monitoring.md#tidemarkloghasnosparevoter
+              runbook: docs/guide/monitoring.md#tidemarkloghasnosparevoter
 
   - name: TidemarkLogUnderReplicated
     interval: 1m
@@ -86,7 +86,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders}
             exp_annotations:
               summary: Log orders has lacked a voter for 15 minutes
-              runbook: docs/monitoring.md#tidemarklogunderreplicated
+              runbook: docs/guide/monitoring.md#tidemarklogunderreplicated
 
   - name: TidemarkAppendsRefused
     interval: 1m
@@ -103,7 +103,7 @@ tests:
           - exp_labels: {job: tidemark, severity: critical, log: orders}
             exp_annotations:
               summary: Log orders has used its budget and refuses appends
-              runbook: docs/monitoring.md#tidemarkappendsrefused
+              runbook: docs/guide/monitoring.md#tidemarkappendsrefused
 
   - name: TidemarkArchiveBehind
     interval: 1m
@@ -120,7 +120,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders}
             exp_annotations:
               summary: The archive of log orders fails or is behind
-              runbook: docs/monitoring.md#tidemarkarchivebehind
+              runbook: docs/guide/monitoring.md#tidemarkarchivebehind
 
   - name: TidemarkRefusalExpected
     interval: 1m
@@ -137,7 +137,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders}
             exp_annotations:
               summary: Log orders will refuse appends within 2 hours
-              runbook: docs/monitoring.md#tidemarkrefusalexpected
+              runbook: docs/guide/monitoring.md#tidemarkrefusalexpected
 
   - name: TidemarkEvictionExpected
     interval: 1m
@@ -154,7 +154,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders}
             exp_annotations:
               summary: Log orders will evict a consumer within an hour
-              runbook: docs/monitoring.md#tidemarkevictionexpected
+              runbook: docs/guide/monitoring.md#tidemarkevictionexpected
 
   - name: TidemarkConsumerEvicted
     interval: 1m
@@ -171,7 +171,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders, consumer: search}
             exp_annotations:
               summary: Consumer search of log orders was evicted
-              runbook: docs/monitoring.md#tidemarkconsumerevicted
+              runbook: docs/guide/monitoring.md#tidemarkconsumerevicted
 
   - name: TidemarkConsumerAwaitsResume
     interval: 1m
@@ -186,7 +186,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders, consumer: search}
             exp_annotations:
               summary: Consumer search of log orders refuses Kafka commits until 'consumer resume'
-              runbook: docs/monitoring.md#tidemarkconsumerawaitsresume
+              runbook: docs/guide/monitoring.md#tidemarkconsumerawaitsresume
       - {alertname: TidemarkConsumerAwaitsResume, eval_time: 7m, exp_alerts: []}
 
   - name: TidemarkConsumerLagging
@@ -206,7 +206,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders, consumer: search}
             exp_annotations:
               summary: Consumer search is over an hour behind log orders
-              runbook: docs/monitoring.md#tidemarkconsumerlagging
+              runbook: docs/guide/monitoring.md#tidemarkconsumerlagging
 
   - name: TidemarkSlowFlushes
     interval: 1m
@@ -231,7 +231,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, instance: a}
             exp_annotations:
               summary: Over 1% of the flushes on a take more than 500 ms
-              runbook: docs/monitoring.md#tidemarkslowflushes
+              runbook: docs/guide/monitoring.md#tidemarkslowflushes
 
   - name: TidemarkSlowCommits
     interval: 1m
@@ -256,7 +256,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, instance: a}
             exp_annotations:
               summary: Over 1% of the commits on a take more than 100 ms
-              runbook: docs/monitoring.md#tidemarkslowcommits
+              runbook: docs/guide/monitoring.md#tidemarkslowcommits
 
   - name: TidemarkFrequentElections
     interval: 1m
@@ -273,7 +273,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders}
             exp_annotations:
               summary: Log orders has had more than 4 elections in 10 minutes
-              runbook: docs/monitoring.md#tidemarkfrequentelections
+              runbook: docs/guide/monitoring.md#tidemarkfrequentelections
 
   - name: TidemarkRecoveryStalled
     interval: 1m
@@ -298,7 +298,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, instance: a, log: orders}
             exp_annotations:
               summary: The replica of log orders on a is not recovering
-              runbook: docs/monitoring.md#tidemarkrecoverystalled
+              runbook: docs/guide/monitoring.md#tidemarkrecoverystalled
 
   - name: TidemarkDiskAlmostFull
     interval: 1m
@@ -319,7 +319,7 @@ tests:
           - exp_labels: {job: tidemark, severity: critical, instance: a}
             exp_annotations:
               summary: The file system of a has less than 2% free
-              runbook: docs/monitoring.md#tidemarkdiskalmostfull
+              runbook: docs/guide/monitoring.md#tidemarkdiskalmostfull
 
   - name: TidemarkCertificateExpiring
     interval: 1m
@@ -336,7 +336,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, instance: a}
             exp_annotations:
               summary: The certificate of a expires within 14 days
-              runbook: docs/monitoring.md#tidemarkcertificateexpiring
+              runbook: docs/guide/monitoring.md#tidemarkcertificateexpiring
 
   - name: An alert on a log survives a change of its leader, and ends with the log
     interval: 30s
@@ -358,7 +358,7 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, log: orders}
             exp_annotations:
               summary: Log orders has lacked a voter for 15 minutes
-              runbook: docs/monitoring.md#tidemarklogunderreplicated
+              runbook: docs/guide/monitoring.md#tidemarklogunderreplicated
       - {alertname: TidemarkLogUnderReplicated, eval_time: 22m, exp_alerts: []}
 
   - name: TidemarkRecoveryStalled fires for a replica that keeps reopening on a full disk
@@ -375,4 +375,4 @@ tests:
           - exp_labels: {job: tidemark, severity: warning, instance: a, log: orders}
             exp_annotations:
               summary: The replica of log orders on a is not recovering
-              runbook: docs/monitoring.md#tidemarkrecoverystalled
+              runbook: docs/guide/monitoring.md#tidemarkrecoverystalled

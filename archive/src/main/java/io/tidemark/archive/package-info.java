@@ -1,4 +1,4 @@
-/** The objects of a log's archive, and reading, verifying and restoring them. See docs/archive.md. */
+/** The objects of a log's archive, and reading, verifying and restoring them. See docs/guide/archive.md. */
 @NullMarked
 package io.tidemark.archive;
 

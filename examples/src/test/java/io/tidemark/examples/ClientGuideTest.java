@@ -37,7 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Checks what docs/clients.md says about the public API against real nodes. */
+/** Checks what docs/guide/clients.md says about the public API against real nodes. */
 @ExtendWith(TestCluster.Resolver.class)
 class ClientGuideTest {
   private final TestCluster cluster;

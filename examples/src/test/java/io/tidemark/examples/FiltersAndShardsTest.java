@@ -47,7 +47,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Checks docs/filters-and-shards.md against real nodes. */
+/** Checks docs/guide/filters-and-shards.md against real nodes. */
 @ExtendWith(TestCluster.Resolver.class)
 class FiltersAndShardsTest {
   private static final int RECORD_COUNT = 3000;

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs docs/payments.md against a real PostgreSQL. */
+/** Runs docs/guide/payments.md against a real PostgreSQL. */
 @ExtendWith(TestCluster.Resolver.class)
 @EnabledIfEnvironmentVariable(named = PostgresServer.VARIABLE, matches = ".+")
 class PaymentsTest {

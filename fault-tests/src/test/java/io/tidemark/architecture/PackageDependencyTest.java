@@ -15,7 +15,7 @@ import io.tidemark.client.TidemarkException;
 import java.util.Arrays;
 import org.junit.jupiter.api.Test;
 
-/** The packages and layers of docs/architecture.md. */
+/** The packages and layers of docs/internals/architecture.md. */
 class PackageDependencyTest {
   private static final String ROOT_PACKAGE = "";
 
@@ -54,7 +54,7 @@ class PackageDependencyTest {
     String[] packages =
         Arrays.stream(layers).map(name -> name.equals(ROOT_PACKAGE) ? root : root + "." + name).toArray(String[]::new);
     classes().that().resideInAPackage(root + "..").should().resideInAnyPackage(packages)
-        .because("a new package needs a layer in PackageDependencyTest and docs/architecture.md")
+        .because("a new package needs a layer in PackageDependencyTest and docs/internals/architecture.md")
         .check(PRODUCTION_CLASSES);
     for (int index = 0; index < packages.length; index++) {
       classes().that().resideInAPackage(packages[index])

@@ -23,7 +23,7 @@ class FiltersAndShardsTest {
   private final ApiClient api = NODE.getApi();
   private final String logPath = "logs/" + NODE.createLog();
 
-  /** Polls as docs/http.md describes. */
+  /** Polls as docs/reference/http.md describes. */
   private final class Instance {
     String state = "";
     List<Integer> shards = List.of();

@@ -63,7 +63,7 @@ class MonitoringTest {
       metrics = api.get("/metrics").text();
     }
     String alerts = Files.readString(HOME.resolve("conf/prometheus/alerts.yml"));
-    String manual = Files.readString(HOME.resolve("docs/monitoring.md"));
+    String manual = Files.readString(HOME.resolve("docs/guide/monitoring.md"));
 
     assertThat(findAll("(tidemark_\\w+)", metrics)).containsAll(findAll("(tidemark_\\w+)", alerts));
     assertThat(findAll("`(tidemark_\\w+)`", manual)).isEqualTo(findAll("# TYPE (tidemark_\\w+)", metrics));

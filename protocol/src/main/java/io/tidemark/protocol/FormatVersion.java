@@ -1,6 +1,9 @@
 package io.tidemark.protocol;
 
-/** The versions of stored and replicated data. docs/formats.md says when a node, a cluster and a log change theirs. */
+/**
+ * The versions of stored and replicated data. docs/reference/formats.md says when a node, a cluster and a log change
+ * theirs.
+ */
 public final class FormatVersion {
   /** The format of release 0.1.0. */
   public static final int V1 = 1;

@@ -8,7 +8,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
-/** Restarts a node by the procedure in docs/operations.md: drain, ok-to-stop, SIGTERM, start, wait-ready, undrain. */
+/**
+ * Restarts a node by the procedure in docs/guide/operations.md: drain, ok-to-stop, SIGTERM, start, wait-ready,
+ * undrain.
+ */
 record PlannedRestart(ClusterAdmin admin, FaultInjector injector, RunClock clock, Consumer<String> notices) {
   /** The same as that of the {@code node} commands. */
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);

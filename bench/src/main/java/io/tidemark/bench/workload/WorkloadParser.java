@@ -27,7 +27,7 @@ import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
-/** Parses and validates a workload file. docs/benchmark.md lists the fields and their defaults. */
+/** Parses and validates a workload file. docs/reference/benchmark.md lists the fields and their defaults. */
 public final class WorkloadParser {
   private static final JsonMapper MAPPER = JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
       .build();

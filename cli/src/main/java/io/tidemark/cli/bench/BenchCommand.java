@@ -35,7 +35,7 @@ public final class BenchCommand extends TemporaryClusterCommand {
   private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(60);
 
   @Option(names = "--workload", required = true, paramLabel = "FILE",
-      description = "The workload; see docs/benchmark.md and workloads/.")
+      description = "The workload; see docs/reference/benchmark.md and workloads/.")
   private Path workloadFile;
 
   @Option(names = "--latency-file", paramLabel = "FILE",

@@ -16,7 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 
-/** The commands of the service, one per process. docs/payments.md runs them. */
+/** The commands of the service, one per process. docs/guide/payments.md runs them. */
 public final class Payments {
   private static final String LOG_NAME = "orders";
   private static final String CONSUMER_NAME = "revenue";

@@ -1,6 +1,6 @@
 package io.tidemark.faulttests.history;
 
-/** What the checker tests. docs/guarantees.md has the limits of each. */
+/** What the checker tests. docs/reference/guarantees.md has the limits of each. */
 public enum Promise {
   /** An acknowledged record stays at its offset with its bytes. */
   DURABILITY,

@@ -4,7 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The client libraries, with the settings that docs/kafka.md gives for each. */
+/** The client libraries, with the settings that docs/guide/kafka.md gives for each. */
 public enum StockClient {
   JAVA, LIBRDKAFKA, DEBIAN_LIBRDKAFKA, KAFKAJS;
 

@@ -26,7 +26,7 @@ import java.util.zip.CRC32C;
  */
 public final class ReleaseUpgrade {
   private static final Codec<HardState> CODEC = Codec.of(HardState.class);
-  /** The envelope of docs/formats.md. */
+  /** The envelope of docs/reference/formats.md. */
   private static final int LENGTH_POSITION = 12;
   private static final int VALUE_POSITION = 16;
 

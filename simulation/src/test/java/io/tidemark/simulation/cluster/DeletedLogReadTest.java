@@ -15,7 +15,9 @@ import org.junit.jupiter.api.Test;
 class DeletedLogReadTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
-  /** A limit in docs/guarantees.md: a cut-off replica cannot tell a deletion from the loss of the majority. */
+  /**
+   * A limit in docs/reference/guarantees.md: a cut-off replica cannot tell a deletion from the loss of the majority.
+   */
   @Test
   void servesLocalReadsOfADeletedLogUntilThePartitionEnds() {
     SimulatedCluster cluster = SimulatedCluster.builder().seed(1).start();

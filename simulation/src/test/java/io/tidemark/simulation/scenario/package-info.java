@@ -1,4 +1,7 @@
-/** Scripted faults on a simulated cluster, one test per guarantee. {@code docs/failure-catalogue.md} indexes them. */
+/**
+ * Scripted faults on a simulated cluster, one test per guarantee. {@code docs/internals/failure-catalogue.md} indexes
+ * them.
+ */
 @NullMarked
 package io.tidemark.simulation.scenario;
 
