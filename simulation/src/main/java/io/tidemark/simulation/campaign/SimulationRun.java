@@ -51,7 +51,7 @@ public final class SimulationRun {
     try {
       WorkloadParameters parameters = WorkloadParameters.draw(random);
       cluster.getTrace().writeLine(() -> parameters + " " + faultParameters);
-      if (seed % 13 < 4 && initialFormat == FormatVersion.CURRENT) {
+      if (seed % 19 < 6 && initialFormat == FormatVersion.CURRENT) {
         parameters.logSettings().putAll(drawArchive(cluster.getObjectStore(), random));
       }
       Response.LogLocation log = cluster.createLog("events", parameters.logSettings(),
@@ -97,8 +97,9 @@ public final class SimulationRun {
         cluster.getCoverage());
   }
 
+  /** Choices with different prime moduli are independent, so a campaign runs every combination of them. */
   private static void startOptionalClients(Workload workload, long seed, int initialFormat) {
-    if (seed % 13 < 3 && initialFormat == FormatVersion.CURRENT) {
+    if (seed % 23 < 6 && initialFormat == FormatVersion.CURRENT) {
       workload.startPartitionOperator();
     }
     if (seed % 7 < 2) {
@@ -110,7 +111,7 @@ public final class SimulationRun {
     if (seed % 17 < 5) {
       workload.startSharingReaders();
     }
-    if (seed % 11 < 4) {
+    if (seed % 29 < 10) {
       workload.startConditionalProducers();
     }
     if (seed % 13 < 3) {
