@@ -12,7 +12,7 @@ a random time, each vote took two flushes of its own file, and a client found ea
 | After one silent node, a query pings the next four | A new client waits for one paused bootstrap node, not for each |
 | 64 campaigns per event loop, waiting clients first | Not measured: no simulated node lost that many leaders, and the simulator has no CPU limit |
 
-[docs/internals/scale.md](../../docs/internals/scale.md#loss-of-a-rack) has the counts by size. The simulator spent 8.5, 5.9, 6.2 and 13.2 ms of CPU per election at 9,
+[Entry 237](../measurements/237-runs-before-0.3.0.md#loss-of-a-rack-in-the-simulator) has the counts by size. The simulator spent 8.5, 5.9, 6.2 and 13.2 ms of CPU per election at 9,
 60, 300 and 1,000 nodes, on a loaded machine; the last rise was not isolated. The run with 300 also contains 547 commands of the controller, with their flushes.
 
 **Wrong guess: votes are the traffic.** At 60 nodes pre-votes and votes were 6% of the frames. Three quarters were heartbeats and their

@@ -1,6 +1,6 @@
 # 197: The archive's figures
 
-[Performance](../../docs/performance.md#archive) has the runs. Two goals are missed, and neither was fixed.
+[Entry 237](../measurements/237-runs-before-0.3.0.md#archive) has the runs. Two goals are missed, and neither was fixed.
 
 ## One cold reader
 

@@ -45,7 +45,7 @@ One run each, on the first version of the workload. Rates are records per second
 These runs say little about the product. With 30 GiB in use, the shared virtual disk had phases of several seconds in
 which it moved only 500 to 800 MB/s in total, and one run had a p99 of 1 s before any catch-up began. Those phases motivated
 the budget's reduction under congestion. The shipped workload uses 3 GiB per node; its figures are in
-[docs/performance.md](../../docs/performance.md).
+[entry 237](../measurements/237-runs-before-0.3.0.md#catch-up).
 
 There the reader reached 540,000 records/s and the replica 340,000, with an append p99 of 15.9 ms. The leader still reads
 1 MiB at a time for a replica; larger reads, or a follower as the source, are the next things to try.

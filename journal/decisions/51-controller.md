@@ -27,7 +27,7 @@ second at 10,000 logs, ten at 100,000. The other linear cost is that every node 
 
 ## Measured
 
-`ControllerScaleTest` at 1,000 nodes and 10,000 logs; docs/guide/cluster.md has the table. Creating the logs cost the controller's
+`ControllerScaleTest` at 1,000 nodes and 10,000 logs; [entry 237](../measurements/237-runs-before-0.3.0.md#the-controller-in-the-simulator) has the table. Creating the logs cost the controller's
 node 4.9 s of CPU and 409 appends. A failover cost 1,004 reports and no budget command. The old design was not measured at
 this size, and the logs had no traffic.
 

@@ -3,7 +3,7 @@
 ## Baseline
 
 The first version that ran the main job is commit `3a1824b`, tag `baseline`. Its figures for the shipped `peak` workload
-stand beside the current ones in [docs/performance.md](../../docs/performance.md) and are repeated at the end of this entry.
+stand beside the current ones in [entry 237](237-runs-before-0.3.0.md) and are repeated at the end of this entry.
 
 ## Roofline
 

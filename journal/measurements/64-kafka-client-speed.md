@@ -5,7 +5,7 @@
 [63](../decisions/63-kafka-listener.md#against-kafka) left two results open, both from runs of 15 s. With stalls, the append p99 was
 31.8 ms against Kafka's 35.0. At 300,000 records/s it was 98 ms, against 8.8 with the native client, and readers fell
 2.5 s behind. We expected a bottleneck in the listener. The new runs are in
-[performance.md](../../docs/performance.md#kafka-clients).
+[entry 237](237-runs-before-0.3.0.md#kafka-clients).
 
 ## The listener is not the bottleneck
 

@@ -82,7 +82,7 @@ its host's CPUs for 116 s in the first run and 15 s in the second, which favors 
 
 ## The second series
 
-Commit `8431203` has those three changes; [performance.md](../../docs/performance.md#many-nodes) has its figures. The machines were others, so
+Commit `8431203` has those three changes; [entry 237](237-runs-before-0.3.0.md#many-nodes) has its figures. The machines were others, so
 small differences prove nothing. The CPU of a machine's nodes is from `/proc`, sampled each second, at all three sizes.
 
 | 1,000 nodes | First series | Second series |

@@ -66,7 +66,7 @@ one file system would only disturb each other for longer.
 
 ## The final runs
 
-[performance.md](../../docs/performance.md#one-machine) has them. With a quiet host, `peak` improved from about 7.3 to about 6 ms and `stall` from 6.7 or 8.1
+[entry 237](237-runs-before-0.3.0.md#one-machine) has them. With a quiet host, `peak` improved from about 7.3 to about 6 ms and `stall` from 6.7 or 8.1
 to between 5.2 and 6.6 ms. Two of the first three `stall` runs met a much busier host than any below and missed the goal; we then ran three more on another guest. A second `peak` run had
 a delay of about 120 ms. On separate machines the smaller batches are probably slower ([98](98-separate-machines-again.md)), so the step
 should follow the round trip. The runs at `1e36388`, before this pass, were:

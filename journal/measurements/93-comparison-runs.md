@@ -4,7 +4,7 @@
 
 The goals table had no figures of Kafka for `light`, `fan-out`, `failover`, `catch-up` and `stall-two`, and its failover figures came from
 three commits on three guests. We planned 33 runs in turn on one guest, E, and completed 19, of which three are `fio`.
-[performance.md](../../docs/performance.md) lists all of them. Builds and tests used the guest between the runs. One package
+[entry 237](237-runs-before-0.3.0.md) lists all of them. Builds and tests used the guest between the runs. One package
 installation overlapped the start and warm-up of E10.
 
 Not among the first 19 runs ([some followed](#later-runs)): Kafka in `catch-up` and `stall-two`, the baseline in `light`, `fan-out` and `failover`, Kafka with fsync at half of Tidemark's highest rate,
@@ -52,7 +52,7 @@ fault caused one election, the rack did not hold the leader, and no append faile
 | `rolling-restart`, D2 and D4, with the smaller batches | The same | 69; 52 | 22; 7 |
 
 The delay during the rack's catch-up is longer than in the runs below, and its cause was not isolated. These are from commit `1e36388`,
-and so predate the [warm-up](../../docs/guide/operations.md#warm-up).
+and so predate the [warm-up](../../docs/internals/consensus.md#leadership).
 
 | | A13 | B1 | A17 |
 | --- | --- | --- | --- |

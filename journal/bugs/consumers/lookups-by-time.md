@@ -31,7 +31,7 @@ index between steps, which replaced the search by time in storage and costs abou
 
 **Wrong guesses.** Always trusting the later clock omits records when that clock is the wrong one: the times 100, 50, 102 and 10,
 60, 12, 62 look alike. Trusting the timestamp of the last record before the step omits everything if that record is a backfill.
-The lookup therefore skips only on the evidence that docs/internals/architecture.md lists. Filtering by timestamp alone fails for the same reason.
+The lookup therefore skips only on the evidence that docs/internals/consensus.md lists. Filtering by timestamp alone fails for the same reason.
 
 **Limits.** While the nodes and the producers are all behind, their present time looks right. History ids keep the highest time,
 because their order detects a restore; that known issue remains.

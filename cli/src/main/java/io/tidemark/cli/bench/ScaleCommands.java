@@ -22,7 +22,7 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** {@code tidemark scale}. */
 @Command(name = "scale", description = "Benchmark a cluster with several nodes on each of many machines. Run the same "
-    + "command on every machine at the same time; see docs/internals/scale.md.",
+    + "command on every machine at the same time; see docs/reference/benchmark.md.",
     subcommands = {ScaleCommands.Start.class, ScaleRunCommand.class, ScaleCommands.Probe.class,
         ScaleCommands.Stop.class})
 public final class ScaleCommands {
