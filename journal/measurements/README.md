@@ -31,3 +31,4 @@
 | [162 A hundred machines](162-scale-rows.md) | 500 partitions at up to 1,000,000/s; a rack of 1,000 nodes is paused |
 | [205 The target rows on one machine](205-rows-on-one-machine.md) | The emulated job with each fault; conditions and filters; late readers on unlimited links |
 | [237 Runs before 0.3.0](237-runs-before-0.3.0.md) | Every run of the benchmark workloads, beside Kafka and the baseline; hardware limits; counts in the simulator |
+| [207 The full job for ten minutes](207-full-job-for-ten-minutes.md) | Long runs, TLS and faults on separate machines |
