@@ -107,3 +107,4 @@
 | [166 Session window](166-session-window.md) | 32 batches of equal size, in place of one large batch per round trip |
 | [167 Prompt overload errors](167-prompt-overload.md) | Telling a sustained excess from a bulk load and from an outage |
 | [168 Elections on thin links](168-elections-on-thin-links.md) | An earlier control connection, and a leader that spares its own links |
+| [238 The structure of the manual](238-manual-structure.md) | Guide, reference and internals; what left the manual, and how that was checked |
