@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
@@ -184,10 +185,19 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   void staysOnAnIdleReplicaThatAnswersPings() {
     Request subscription = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
 
-    assertThat(cluster.takeRequests(60_000))
-        .noneMatch(request -> request.link() == subscription.link() && request.requestId() == subscription.requestId())
-        .extracting(Request::message).filteredOn(LogRequest.class::isInstance)
-        .containsOnly(new LogRequest.Subscribe(LOCATION.logId(), LogRequest.FROM_END, true, "", 0));
+    List<Message> messages = new ArrayList<>();
+    for (int second = 0; second < 60; second++) {
+      for (Request request : cluster.takeRequests(1_000)) {
+        assertThat(request.link() == subscription.link() && request.requestId() == subscription.requestId()).isFalse();
+        messages.add(request.message());
+        request.answer(new ReadResponse.Subscribed(0, 0));
+      }
+    }
+
+    // The end of the log is queried after 6, 18 and 42 s.
+    var query = new LogRequest.Subscribe(LOCATION.logId(), LogRequest.FROM_END, true, "", 0);
+    var end = new StreamControl.Unsubscribe();
+    assertThat(messages).containsExactly(query, end, query, end, query, end);
   }
 
   @Test

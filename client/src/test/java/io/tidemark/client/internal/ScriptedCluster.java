@@ -85,8 +85,11 @@ final class ScriptedCluster implements Network {
   }
 
   AsyncClient connectClient(ClientOptions options) {
-    clients.add(new AsyncClient(this, loop, NODES.stream().map(NodeInfo::address).toList(), options,
-        new SplittableRandom(clients.size())));
+    return connectClient(options, NODES.stream().map(NodeInfo::address).toList(), new SharedReads());
+  }
+
+  AsyncClient connectClient(ClientOptions options, List<Address> bootstrap, SharedReads sharedReads) {
+    clients.add(new AsyncClient(this, loop, bootstrap, options, new SplittableRandom(clients.size()), sharedReads));
     return clients.get(clients.size() - 1);
   }
 

@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.message.Handshake;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.model.Address;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -19,10 +22,14 @@ class SubscriptionSharingTest {
   /** Stands in for a subscription, whose source accepts a request only when the test says so. */
   private final class Reader implements SubscriptionSharing.Owner {
     final CreditWindow window = new CreditWindow(WINDOW_BYTES);
-    final SubscriptionSharing sharing = new SubscriptionSharing(context, 1, window, this);
+    final SubscriptionSharing sharing;
     long nextOffset;
     long leaderEpochId = EPOCH_ID;
     int requestCount;
+
+    Reader(ClientContext readerContext) {
+      sharing = new SubscriptionSharing(readerContext, 1, window, this);
+    }
 
     @Override
     public void deliverRecords(ByteBuf batches, long endOffset, ReadResponse.Records records) {
@@ -53,8 +60,8 @@ class SubscriptionSharingTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final ClientContext context = cluster.connectClient(ClientOptions.DEFAULTS).getContext();
   private final ByteBuf payload = Unpooled.buffer().writeZero(100);
-  private final Reader lender = new Reader();
-  private final Reader borrower = new Reader();
+  private final Reader lender = new Reader(context);
+  private final Reader borrower = new Reader(context);
 
   @BeforeEach
   void startLoan() {
@@ -137,6 +144,36 @@ class SubscriptionSharingTest {
 
     assertThat(borrower.sharing.isBorrowing()).isTrue();
     assertThat(borrower.requestCount).isOne();
+  }
+
+  @Test
+  void sharesNothingWithACopyOfTheClusterAtOtherAddresses() {
+    var sharedReads = new SharedReads();
+    Reader original = startReader("original", sharedReads, 10);
+    Reader ofCopy = startReader("copy", sharedReads, 20);
+    Reader ofOriginal = startReader("original", sharedReads, 20);
+    original.resubscribe();
+    original.receiveUpTo(15, EPOCH_ID);
+
+    assertThat(original.sharing.startSharing()).isFalse();
+    assertThat(ofCopy.sharing.startSharing()).isFalse();
+    assertThat(ofOriginal.sharing.startSharing()).isTrue();
+
+    List.of(ofOriginal, ofCopy, original).forEach(reader -> reader.sharing.close());
+  }
+
+  /** The node at {@code host} has the same cluster id and UUID as at any other. */
+  private Reader startReader(String host, SharedReads sharedReads, long endOffset) {
+    cluster.setHandshake(1, new Handshake.Accepted(1, "payments", "uuid-1", 1));
+    AsyncClient client = cluster.connectClient(ClientOptions.DEFAULTS, List.of(new Address(host, 1)), sharedReads);
+    var ping = client.callAnyNode(new NodeRequest.Ping(), ScriptedCluster.TIMEOUT);
+    cluster.takeRequests(0);
+    assertThat(ping).isCompleted();
+    assertThat(client.getContext().connections.identifyCluster()).isEqualTo("uuid-1");
+    var reader = new Reader(client.getContext());
+    reader.resubscribe();
+    reader.receiveUpTo(endOffset, EPOCH_ID);
+    return reader;
   }
 
   private void assertReadsFromSource() {

@@ -1,201 +1,161 @@
 package io.tidemark.server.proxy;
 
-import io.netty.buffer.ByteBuf;
-import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
-import io.tidemark.client.internal.AsyncSubscription;
-import io.tidemark.client.internal.SubscriptionListener;
-import io.tidemark.client.internal.SubscriptionSpec;
-import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.server.read.RecordChunk;
-import java.time.Duration;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
- * Fetches the records that are older than a proxy's cache. A cursor is a subscription that stays open between reads, so
- * that a sequential reader finds its next records prefetched, and readers at nearby offsets share them.
+ * Fetches the records that are older than a proxy's cache, for all logs within a fixed amount of memory. Like a file
+ * system's readahead, a cursor starts with a small window and gets a large one if its readers are fast. A cursor waits
+ * for one that will soon reach it, so late readers of a log converge on one stream from the replicas. See
+ * journal/decisions/210-late-readers.md.
  */
 final class BacklogCursors {
-  /** The read window of the client. A cursor holds up to twice as much: the previous read and the next. */
-  static final int WINDOW_BYTES = 2 << 20;
-
-  private static final int MAX_CURSOR_COUNT = 12;
-  /** Readers that converge leave cursors behind, whose prefetched records a lagging proxy has no memory for. */
-  private static final int MAX_IDLE_CURSORS_PER_LOG = 4;
-  private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+  private static final int MAX_OPEN_COUNT = 10;
+  private static final int MAX_LARGE_COUNT = 2;
+  private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  /** The time that readers have to take their records before the cursor is closed in favor of another. */
+  private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long LARGE_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
-  private record Fetch(Response.LogLocation location, long offset, long leaderEpochId, int maxBytes,
-      Consumer<List<RecordChunk>> onFetched) {}
-
   private final AsyncClient client;
-  /** The fetches that need a new cursor while all are in use. The reader of a log has one per read policy at most. */
-  private final Deque<Fetch> queuedFetches = new ArrayDeque<>();
-  /** The least recently used first. */
-  private final SequencedSet<Cursor> cursors = new LinkedHashSet<>();
+  /** In the order of their creation. A cursor that is not open has no records. */
+  private final Set<BacklogCursor> cursors = new LinkedHashSet<>();
+  private boolean tickScheduled;
 
+  /** The read window of {@code client} is {@link BacklogCursor#LARGE_WINDOW_BYTES}. */
   BacklogCursors(AsyncClient client) {
     this.client = client;
   }
 
-  /**
-   * Calls back with retained chunks, the first of which holds {@code offset}, or with none if they are unavailable.
-   *
-   * @param leaderEpochId that of a record at or after {@code offset}
-   */
-  void fetchRecords(Response.LogLocation location, long offset, long leaderEpochId, int maxBytes,
-      Consumer<List<RecordChunk>> onFetched) {
-    var fetch = new Fetch(location, offset, leaderEpochId, maxBytes, onFetched);
-    findCursor(fetch).ifPresentOrElse(cursor -> startFetch(fetch, cursor), () -> {
-      queuedFetches.add(fetch);
-      startQueuedFetches();
-    });
+  /** Implements {@link io.tidemark.server.read.RecordSource#prepareRead} for an offset below the cache. */
+  boolean prepareRead(BacklogCursor.Log log, long offset, Consumer<Boolean> onDone) {
+    if (findCursor(log, offset).isPresent()) {
+      return true;
+    }
+    BacklogCursor cursor = cursors.stream().filter(other -> other.log.equals(log) && other.getEndOffset() == offset)
+        .findFirst().orElseGet(() -> new BacklogCursor(client, log, offset, this::mergeCursors));
+    cursors.add(cursor);
+    cursor.addWaiter(onDone);
+    openIfPossible(cursor, listOpenCursors());
+    scheduleTick();
+    return false;
   }
 
-  void closeCursors(long logId) {
-    List<Fetch> cancelled = queuedFetches.stream().filter(fetch -> fetch.location().logId() == logId).toList();
-    queuedFetches.removeAll(cancelled);
-    cancelled.forEach(fetch -> fetch.onFetched().accept(List.of()));
-    cursors.stream().filter(cursor -> cursor.logId == logId).toList().forEach(Cursor::close);
+  /** Returns retained chunks, the first of which holds {@code offset}, or none if the read was not prepared. */
+  List<RecordChunk> readChunks(BacklogCursor.Log log, long offset, int maxBytes) {
+    return findCursor(log, offset).map(cursor -> cursor.readChunks(offset, maxBytes)).orElse(List.of());
   }
 
-  void closeIdleCursors(long nowNanos) {
-    cursors.stream().filter(cursor -> cursor.waiters.isEmpty() && nowNanos - cursor.lastReadNanos > IDLE_TIMEOUT_NANOS)
-        .toList().forEach(Cursor::close);
+  void closeCursors(BacklogCursor.Log log) {
+    removeCursors(cursor -> cursor.log.equals(log), false);
   }
 
-  private Optional<Cursor> findCursor(Fetch fetch) {
-    return cursors.stream()
-        .filter(cursor -> cursor.logId == fetch.location().logId() && cursor.canSupply(fetch.offset())).findFirst();
+  private Optional<BacklogCursor> findCursor(BacklogCursor.Log log, long offset) {
+    return cursors.stream().filter(cursor -> cursor.log.equals(log) && cursor.containsOffset(offset)).findFirst();
   }
 
-  private void startFetch(Fetch fetch, Cursor cursor) {
-    cursors.addLast(cursor);
-    cursor.readRecords(fetch.offset(), fetch.maxBytes(), fetch.onFetched());
+  private List<BacklogCursor> listOpenCursors() {
+    return cursors.stream().filter(BacklogCursor::isOpen).toList();
   }
 
-  private void startQueuedFetches() {
-    while (!queuedFetches.isEmpty()) {
-      if (cursors.size() >= MAX_CURSOR_COUNT) {
-        Optional<Cursor> idle = cursors.stream().filter(cursor -> cursor.waiters.isEmpty()).findFirst();
-        if (idle.isEmpty()) {
-          return;
-        }
-        idle.get().close();
-      }
-      Fetch fetch = queuedFetches.remove();
-      closeSurplusCursors(fetch.location().logId());
-      startFetch(fetch, new Cursor(fetch.location(), fetch.offset(), fetch.leaderEpochId()));
+  /** Makes the readers of the cursors that {@code advanced} has passed continue on it, unless those are faster. */
+  private void mergeCursors(BacklogCursor advanced) {
+    removeCursors(cursor -> cursor.log.equals(advanced.log) && advanced.containsOffset(cursor.getEndOffset())
+        && (advanced.isLarge() || !cursor.isLarge()), true);
+  }
+
+  private void removeCursors(Predicate<BacklogCursor> filter, boolean canRetry) {
+    for (BacklogCursor cursor : cursors.stream().filter(filter).toList()) {
+      cursors.remove(cursor);
+      cursor.closeSubscription();
+      cursor.notifyWaiters(canRetry);
     }
   }
 
-  private void closeSurplusCursors(long logId) {
-    cursors.reversed().stream().filter(cursor -> cursor.logId == logId && cursor.waiters.isEmpty())
-        .skip(MAX_IDLE_CURSORS_PER_LOG).toList().forEach(Cursor::close);
+  /** Returns whether it has opened {@code cursor}. */
+  private boolean openIfPossible(BacklogCursor cursor, List<BacklogCursor> openCursors) {
+    if (cursor.isOpen() || openCursors.stream().anyMatch(cursor::shouldWaitFor)) {
+      return false;
+    }
+    if (openCursors.size() >= MAX_OPEN_COUNT) {
+      Optional<BacklogCursor> replaced = selectReplacedCursor(openCursors);
+      if (replaced.isEmpty()) {
+        return false;
+      }
+      replaced.get().closeSubscription();
+      // It takes its next turn after all that wait now.
+      cursors.remove(replaced.get());
+      cursors.add(replaced.get());
+    }
+    cursor.openSubscription(BacklogCursor.SMALL_WINDOW_BYTES);
+    return true;
   }
 
-  private final class Cursor implements SubscriptionListener {
-    private final long logId;
-    private final AsyncSubscription subscription;
-    private final Deque<RecordChunk> chunks = new ArrayDeque<>();
-    /** The reads of {@code receivedOffset}. */
-    private final Deque<Runnable> waiters = new ArrayDeque<>();
-    private long receivedOffset;
-    /** The end of the chunks whose credit has been returned. */
-    private long creditedOffset;
-    private long leaderEpochId;
-    private long lastReadNanos;
-    private boolean ended;
+  /** Prefers an idle cursor. Busy ones take turns, so that any number of readers advance. */
+  private static Optional<BacklogCursor> selectReplacedCursor(List<BacklogCursor> openCursors) {
+    return openCursors.stream().filter(cursor -> !cursor.hasWaiters() && cursor.getIdleNanos() >= MIN_IDLE_NANOS)
+        .max(Comparator.comparingLong(BacklogCursor::getIdleNanos))
+        .or(() -> openCursors.stream().filter(BacklogCursor::hasFinishedTurn).findFirst());
+  }
 
-    Cursor(Response.LogLocation location, long offset, long expectedLeaderEpochId) {
-      logId = location.logId();
-      receivedOffset = offset;
-      subscription = client.subscribe(location,
-          new SubscriptionSpec(offset, false, false, 0, "", FETCH_TIMEOUT).withLeaderEpochId(expectedLeaderEpochId),
-          this);
+  private void scheduleTick() {
+    if (!tickScheduled && !cursors.isEmpty()) {
+      tickScheduled = true;
+      client.getEventLoop().schedule(TICK_NANOS, this::runTick);
     }
+  }
 
-    boolean canSupply(long offset) {
-      return offset == receivedOffset
-          ? !ended
-          : offset < receivedOffset && !chunks.isEmpty() && chunks.getFirst().firstOffset() <= offset;
+  private void runTick() {
+    tickScheduled = false;
+    long nowNanos = client.getEventLoop().getNanoTime();
+    cursors.forEach(cursor -> cursor.takeSample(nowNanos));
+    removeCursors(BacklogCursors::hasExpired, false);
+    List<BacklogCursor> openCursors = listOpenCursors();
+    openCursors.stream().filter(cursor -> cursor.hasWaiters() && openCursors.stream().anyMatch(cursor::shouldWaitFor))
+        .toList().forEach(BacklogCursor::closeSubscription);
+    openWaitingCursors();
+    assignLargeWindow();
+    scheduleTick();
+  }
+
+  private static boolean hasExpired(BacklogCursor cursor) {
+    if (cursor.hasWaiters()) {
+      return cursor.getIdleNanos() > FollowedLog.READ_TIMEOUT.toNanos();
     }
+    return !cursor.isOpen() || cursor.getIdleNanos() > (cursor.isLarge() ? LARGE_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
+  }
 
-    void readRecords(long offset, int maxBytes, Consumer<List<RecordChunk>> onFetched) {
-      lastReadNanos = client.getEventLoop().getNanoTime();
-      while (!chunks.isEmpty() && chunks.getFirst().endOffset() <= offset) {
-        returnCredit(chunks.getFirst());
-        chunks.remove().batches().release();
-      }
-      if (chunks.isEmpty() && !ended) {
-        waiters.add(() -> readRecords(offset, maxBytes, onFetched));
-      } else {
-        List<RecordChunk> fetched = RecordChunk.retainPrefix(chunks, maxBytes);
-        fetched.forEach(this::returnCredit);
-        onFetched.accept(fetched);
-      }
-    }
-
-    void close() {
-      cursors.remove(this);
-      subscription.close();
-      RecordChunk.releaseAll(List.copyOf(chunks));
-      chunks.clear();
-      onCompleted();
-    }
-
-    @Override
-    public void onHistory(long id) {
-      leaderEpochId = id;
-    }
-
-    @Override
-    public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
-      // The last message may hold batches beyond the offset at which the subscription stops.
-      int endIndex = batches.readerIndex();
-      while (endIndex < batches.writerIndex() && RecordBatches.getBaseOffset(batches, endIndex) < toOffset) {
-        endIndex += RecordBatches.getSize(batches, endIndex);
-      }
-      chunks.add(new RecordChunk(fromOffset, toOffset, leaderEpochId,
-          batches.slice(batches.readerIndex(), endIndex - batches.readerIndex()).retain()));
-      receivedOffset = toOffset;
-      resumeWaiters();
-    }
-
-    @Override
-    public void onCompleted() {
-      ended = true;
-      resumeWaiters();
-    }
-
-    @Override
-    public void onFailure(TidemarkException exception) {
-      close();
-    }
-
-    private void returnCredit(RecordChunk chunk) {
-      if (chunk.endOffset() > creditedOffset) {
-        creditedOffset = chunk.endOffset();
-        subscription.returnCredit(chunk.batches().readableBytes());
+  private void openWaitingCursors() {
+    List<BacklogCursor> openCursors = listOpenCursors();
+    for (BacklogCursor cursor : List.copyOf(cursors)) {
+      if (cursor.hasWaiters() && openIfPossible(cursor, openCursors)) {
+        openCursors = listOpenCursors();
       }
     }
+  }
 
-    private void resumeWaiters() {
-      for (int count = waiters.size(); count > 0; count--) {
-        waiters.remove().run();
-      }
-      if (!queuedFetches.isEmpty()) {
-        // It may close this cursor, so it must not run inside a callback of its subscription.
-        client.getEventLoop().execute(BacklogCursors.this::startQueuedFetches);
-      }
-    }
+  /** The cursor that is furthest behind comes first, since the others of its log can wait for it. */
+  private void assignLargeWindow() {
+    cursors.stream().filter(BacklogCursor::needsLargeWindow)
+        .max(Comparator.comparingLong(cursor -> cursor.log.getReceivedOffset() - cursor.getEndOffset()))
+        .ifPresent(candidate -> {
+          List<BacklogCursor> largeCursors = cursors.stream().filter(BacklogCursor::isLarge).toList();
+          Optional<BacklogCursor> slow = largeCursors.stream()
+              .filter(cursor -> 2 * cursor.getBytesPerNano() < candidate.getBytesPerNano()).findFirst();
+          if (largeCursors.size() < MAX_LARGE_COUNT) {
+            candidate.openSubscription(BacklogCursor.LARGE_WINDOW_BYTES);
+          } else {
+            slow.ifPresent(BacklogCursor::closeSubscription);
+          }
+        });
   }
 }

@@ -29,15 +29,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One history of a log that a proxy follows, as the source of its readers. */
-final class FollowedLog implements RecordSource {
+final class FollowedLog implements RecordSource, BacklogCursor.Log {
   private static final Logger LOGGER = LoggerFactory.getLogger(FollowedLog.class);
   /** How long readers wait for replicas that answer but send no records. Readers that leave add to their load. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
   /** How long a log is followed without readers, for those that poll. */
   private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A read of a record that the proxy has yet to receive. */
-  private record PendingRead(long offset, Runnable retry) {}
+  private record PendingRead(long offset, Consumer<Boolean> onDone) {}
 
   private final ProxyContext context;
   private final Response.LogLocation location;
@@ -71,8 +71,24 @@ final class FollowedLog implements RecordSource {
         new CatchUpBudget(0, lastUseNanos), READ_TIMEOUT, READ_TIMEOUT));
   }
 
-  Response.LogLocation getLocation() {
+  @Override
+  public Response.LogLocation getLocation() {
     return location;
+  }
+
+  @Override
+  public long getReceivedOffset() {
+    return tracker.getReceivedOffset();
+  }
+
+  @Override
+  public long getReceivedLeaderEpochId() {
+    return tracker.getReceivedLeaderEpochId();
+  }
+
+  @Override
+  public long findMinActiveOffset(long minOffset) {
+    return fanOut.getReaderPositions().summarize(minOffset, context.getEventLoop().getNanoTime()).minActiveOffset();
   }
 
   int getReaderCount() {
@@ -133,7 +149,7 @@ final class FollowedLog implements RecordSource {
     }
     tracker.close();
     fanOut.close();
-    context.cursors().closeCursors(location.logId());
+    context.cursors().closeCursors(this);
     cache.clear();
   }
 
@@ -215,7 +231,16 @@ final class FollowedLog implements RecordSource {
 
   @Override
   public boolean isCached(long offset) {
-    return offset >= tracker.getReceivedOffset() || cache.containsOffset(offset);
+    return true;
+  }
+
+  @Override
+  public boolean prepareRead(long offset, Consumer<Boolean> onDone) {
+    if (offset >= tracker.getReceivedOffset()) {
+      pendingReads.add(new PendingRead(offset, onDone));
+      return false;
+    }
+    return cache.containsOffset(offset) || context.cursors().prepareRead(this, offset, onDone);
   }
 
   @Override
@@ -225,14 +250,9 @@ final class FollowedLog implements RecordSource {
 
   @Override
   public void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead) {
-    if (offset >= tracker.getReceivedOffset()) {
-      pendingReads.add(new PendingRead(offset, () -> readRecords(offset, maxBytes, onRead)));
-    } else if (isCached(offset)) {
-      completeRead(RecordChunk.retainPrefix(cache.getChunksFrom(offset), maxBytes), onRead);
-    } else {
-      context.cursors().fetchRecords(location, offset, tracker.getReceivedLeaderEpochId(), maxBytes,
-          chunks -> completeRead(chunks, onRead));
-    }
+    completeRead(cache.containsOffset(offset)
+        ? RecordChunk.retainPrefix(cache.getChunksFrom(offset), maxBytes)
+        : context.cursors().readChunks(this, offset, maxBytes), onRead);
   }
 
   @Override
@@ -267,7 +287,7 @@ final class FollowedLog implements RecordSource {
     lagMonitor.recordProgress();
     fanOut.publishRecords();
     while (!pendingReads.isEmpty() && pendingReads.element().offset() < chunk.endOffset()) {
-      pendingReads.remove().retry().run();
+      pendingReads.remove().onDone().accept(true);
     }
     tracker.checkBarriers();
   }

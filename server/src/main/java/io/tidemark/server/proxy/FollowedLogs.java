@@ -69,7 +69,6 @@ final class FollowedLogs {
 
   void onTick(long nowNanos) {
     List.copyOf(logs.values()).forEach(log -> log.onTick(nowNanos));
-    context.cursors().closeIdleCursors(nowNanos);
   }
 
   void close() {

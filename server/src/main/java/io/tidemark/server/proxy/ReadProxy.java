@@ -44,7 +44,8 @@ public final class ReadProxy {
   private ReadProxy(ProxyConfig config, Network network, ResourceLimits limits, RandomGenerator random) {
     EventLoop loop = network.getEventLoops().getFirst();
     ClientOptions.Builder options =
-        ClientOptions.builder().clusterId(config.clusterId()).rack(config.rack()).actor("proxy").useProxies(false);
+        ClientOptions.builder().clusterId(config.clusterId()).rack(config.rack()).actor("proxy").useProxies(false)
+            .shareReads(false);
     // Each has its own connections, so that no answer waits behind records, and no new record behind old ones.
     var client =
         new AsyncClient(network, loop, config.bootstrap(), options.build(), new SplittableRandom(random.nextLong()));
@@ -52,7 +53,7 @@ public final class ReadProxy {
         new AsyncClient(network, loop, config.bootstrap(), options.readWindowBytes(UPSTREAM_WINDOW_BYTES).build(),
             new SplittableRandom(random.nextLong()));
     backlogClient = new AsyncClient(network, loop, config.bootstrap(),
-        options.readWindowBytes(BacklogCursors.WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));
+        options.readWindowBytes(BacklogCursor.LARGE_WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));
     resources = new NodeResources(limits, loop, READ_STALL_SECONDS);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
     announcer = new Announcer(client);

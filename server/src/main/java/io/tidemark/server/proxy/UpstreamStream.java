@@ -1,7 +1,6 @@
 package io.tidemark.server.proxy;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionListener;
@@ -32,7 +31,6 @@ final class UpstreamStream implements SubscriptionListener {
   private final ProxyContext context;
   private final long logId;
   private final FanOut fanOut;
-  private final ByteBufAllocator allocator;
   private final Consumer<RecordChunk> onChunk;
   private final Consumer<Failure> onEnded;
   private final AsyncSubscription subscription;
@@ -55,7 +53,6 @@ final class UpstreamStream implements SubscriptionListener {
     this.context = context;
     this.fanOut = fanOut;
     logId = location.logId();
-    allocator = context.client().getAllocator();
     this.onChunk = onChunk;
     this.onEnded = onEnded;
     subscription = context.streamClient().subscribe(location,
@@ -94,11 +91,7 @@ final class UpstreamStream implements SubscriptionListener {
   @Override
   public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
     int sizeBytes = batches.readableBytes();
-    // A slice would keep the socket's whole read buffer in the cache.
-    ByteBuf stored = batches.unwrap() == null && batches.capacity() == sizeBytes
-        ? batches.retain()
-        : allocator.directBuffer(sizeBytes, sizeBytes).writeBytes(batches, batches.readerIndex(), sizeBytes);
-    onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, stored));
+    onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, OwnedBuffers.retainOrCopy(batches)));
     while (!earlyStripes.isEmpty() && earlyStripes.element().endOffset() <= toOffset) {
       EarlyStripe stripe = earlyStripes.remove();
       context.stripeBudget().addEntry(this, stripe.sizeBytes(), () -> fanOut.expireStripes(stripe.endOffset()));

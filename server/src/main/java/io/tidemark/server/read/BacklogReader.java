@@ -38,18 +38,22 @@ final class BacklogReader {
     recentReads = new RecentReads(context);
   }
 
-  /** Ends in one call of {@link Subscription#onReadCompleted} or {@link Subscription#fail}. */
+  /** Ends in one call of {@link Subscription#onReadCompleted}, {@link Subscription#resumeRead} or {@link Subscription#fail}. */
   void readRecords(Subscription subscription, long offset, long creditBytes) {
     if (!checkOffset(subscription, offset)) {
       return;
     }
     var request = new Request<>(subscription, offset, Math.clamp(creditBytes, MIN_READ_BYTES, MAX_READ_BYTES));
-    if (source.isCached(offset)) {
-      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result, true));
-      return;
-    }
     if (subscription.isStriped() && offset < source.getMinStripeOffset()) {
       subscription.fail(source.createUnavailableFailure());
+      return;
+    }
+    if (!source.prepareRead(offset, canRetry -> retryRead(subscription, offset, canRetry))) {
+      subscription.getEventLoop().execute(subscription::onReadDeferred);
+      return;
+    }
+    if (source.isCached(offset)) {
+      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result, true));
       return;
     }
     List<RecordChunk> recentChunks = RecordChunk.retainPrefix(recentReads.findChunks(offset), request.maxBytes());
@@ -94,6 +98,16 @@ final class BacklogReader {
   void checkTimeout(long nowNanos) {
     if (Deadlines.isDue(getDeadlineNanos(), nowNanos)) {
       queue.removeAllRequests().forEach(request -> request.reader().fail(source.createUnavailableFailure()));
+    }
+  }
+
+  private void retryRead(Subscription subscription, long offset, boolean canRetry) {
+    if (canRetry) {
+      // The source keeps the records for a reader that advances, which this one could not while it waited.
+      subscription.getPosition().update(offset, context.eventLoop().getNanoTime());
+      subscription.getEventLoop().execute(subscription::resumeRead);
+    } else if (checkOffset(subscription, offset)) {
+      subscription.fail(source.createUnavailableFailure());
     }
   }
 

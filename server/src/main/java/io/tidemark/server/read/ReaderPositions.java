@@ -15,7 +15,7 @@ public final class ReaderPositions {
    */
   public record Summary(long maxOffset, boolean isMaxActive, long minActiveOffset) {}
 
-  /** Written on the event loop of one subscription. */
+  /** Written on the event loop of one subscription, or on that of the source while the subscription waits for it. */
   static final class Position {
     private volatile long offset;
     private volatile long updateNanos;

@@ -102,6 +102,15 @@ public interface RecordSource {
     return 0;
   }
 
+  /**
+   * Returns whether {@link #readRecords} may be called for {@code offset} now. If not, the source fetches that record
+   * while the reader holds no memory, and calls back in a later task: with true to be asked again, or with false if it
+   * cannot supply the record.
+   */
+  default boolean prepareRead(long offset, Consumer<Boolean> onDone) {
+    return true;
+  }
+
   /** Reads visible records from {@code offset} on. Only the first chunk may exceed {@code maxBytes}. */
   void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead);
 

@@ -222,6 +222,18 @@ public final class Subscription {
     RecordChunk.releaseAll(chunks);
   }
 
+  /** Returns the memory of a read that waits for the source. {@link #resumeRead} or a failure follows. */
+  void onReadDeferred() {
+    if (readReservation != null) {
+      readReservation.close();
+    }
+  }
+
+  void resumeRead() {
+    readReservation = null;
+    readIfBehind();
+  }
+
   private boolean sendsCopies() {
     return stripe != null || filteredSender != null;
   }
