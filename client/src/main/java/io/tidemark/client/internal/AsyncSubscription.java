@@ -13,6 +13,7 @@ import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.stripe.PeerShare;
+import io.tidemark.protocol.stripe.Slots;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -99,7 +100,7 @@ public final class AsyncSubscription {
     sharing = new SubscriptionSharing(context, location.logId(), window, callbacks);
     monitor = new DeliveryMonitor(context, location.logId(), callbacks);
     idleTimer = new Timer(context.loop, this::findCurrentReplica);
-    stripePolicy = new StripePolicy(context.loop.getNanoTime());
+    stripePolicy = new StripePolicy(context.options.getReadWindowBytes(), context.loop.getNanoTime());
   }
 
   /** Reports that delivered bytes were used, which lets the replica send more. Callable from any thread. */
@@ -236,7 +237,8 @@ public final class AsyncSubscription {
         && !sharing.startSharing()) {
       LOGGER.debug("Reading {} in stripes from offset {}", LogRoute.describeLog(location), nextOffset);
       stripes = new StripedReader(context, callbacks, listener, stripePolicy,
-          new StripeStream(stripeSource, true, exchange, nextOffset, window.getCreditBytes()), leaderEpochId);
+          new StripeStream(stripeSource, true, exchange, nextOffset, window.getCreditBytes()), leaderEpochId,
+          peerShares.isEmpty() ? stripePolicy.chooseBlockBits() : Slots.NO_BLOCKS);
       exchange = null;
       stripes.setPeerShares(peerShares);
     }
@@ -336,6 +338,7 @@ public final class AsyncSubscription {
     sharing.recordDelivery(new SharedReads.Delivery(payload, fromOffset, endOffset, leaderEpochId,
         records.leaderEpochId(), records.visibleOffset()));
     window.recordDelivery(payload.readableBytes());
+    stripePolicy.recordDelivery(payload.readableBytes(), endOffset - fromOffset, records.visibleOffset() - endOffset);
     nextOffset = Math.min(endOffset, stopOffset);
     leaderEpochId = records.leaderEpochId();
     lastVisibleOffset = records.visibleOffset();

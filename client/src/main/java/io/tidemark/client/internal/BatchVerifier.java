@@ -37,7 +37,7 @@ final class BatchVerifier {
    * Checks that the batches, if any, ascend below {@code scannedOffset} and belong to {@code slotMask}. A batch's
    * checksum excludes its base offset, and a stripe has gaps, so {@code baseOffsetSum} protects those offsets.
    */
-  static void verifyStripe(ByteBuf payload, long slotMask, long scannedOffset, long baseOffsetSum) {
+  static void verifyStripe(ByteBuf payload, long slotMask, int blockBits, long scannedOffset, long baseOffsetSum) {
     long previousEndOffset = 0;
     long actualSum = 0;
     for (int index = payload.readerIndex(); index < payload.writerIndex();) {
@@ -45,7 +45,7 @@ final class BatchVerifier {
       long baseOffset = RecordBatches.getBaseOffset(payload, index);
       long endOffset = RecordBatches.getEndOffset(payload, index);
       if (baseOffset < previousEndOffset || endOffset <= baseOffset || endOffset > scannedOffset
-          || !Slots.containsSlot(slotMask, Slots.computeSlot(baseOffset))) {
+          || !Slots.containsSlot(slotMask, Slots.computeSlot(baseOffset, blockBits))) {
         throw new MalformedDataException("received offsets [" + baseOffset + ", " + endOffset + "), expected a batch"
             + " of slotMask=" + Long.toHexString(slotMask) + " in [" + previousEndOffset + ", " + scannedOffset + ")");
       }

@@ -44,10 +44,10 @@ final class StripeStream {
   }
 
   /** Tells the source of a changed mask. Added slots continue where their previous source has left them. */
-  void assignSlots(long newMask, SlotOffsets receivedOffsets, long nextOffset) {
+  void assignSlots(long newMask, SlotOffsets receivedOffsets, long nextOffset, int blockBits) {
     if (newMask != slotMask) {
       long fromOffset = Math.max(nextOffset, receivedOffsets.findMinOffset(newMask & ~slotMask));
-      exchange.sendControl(new StreamControl.AssignSlots(newMask, fromOffset));
+      exchange.sendControl(new StreamControl.AssignSlots(newMask, fromOffset, blockBits));
       slotMask = newMask;
     }
   }

@@ -58,6 +58,7 @@ final class StripedReader {
   private final Owner owner;
   private final SubscriptionListener listener;
   private final StripePolicy policy;
+  private final int blockBits;
   private final Map<Address, StripeStream> streams = new LinkedHashMap<>();
   private final Map<Address, Long> failureNanos = new HashMap<>();
   private final StripeScheduler<Address> scheduler;
@@ -80,11 +81,12 @@ final class StripedReader {
 
   /** Takes over {@code first}, which has delivered whole batches of {@code leaderEpochId} up to its agreed offset. */
   StripedReader(ClientContext context, Owner owner, SubscriptionListener listener, StripePolicy policy,
-      StripeStream first, long leaderEpochId) {
+      StripeStream first, long leaderEpochId, int blockBits) {
     this.context = context;
     this.owner = owner;
     this.listener = listener;
     this.policy = policy;
+    this.blockBits = blockBits;
     lastMessageNanos = context.loop.getNanoTime();
     first.isOpen = true;
     streams.put(first.address, first);
@@ -116,7 +118,7 @@ final class StripedReader {
       stream.agreedOffset =
           Math.max(stream.agreedOffset, history.findAgreedOffset(subscribed.leaderEpochId(), subscribed.startOffset()));
       // Its slots are then added at their current offsets, not at that of the request.
-      stream.assignSlots(0, receivedOffsets, buffer.getNextOffset());
+      stream.assignSlots(0, receivedOffsets, buffer.getNextOffset(), blockBits);
       if (stream.isReplica) {
         scheduler.addReplica(address);
       }
@@ -151,7 +153,7 @@ final class StripedReader {
         // The first source sent this before it received its slots.
         scannedOffset = BatchVerifier.verifyConsecutiveBatches(payload, stream.agreedOffset, false);
       } else {
-        BatchVerifier.verifyStripe(payload, records.slotMask(), scannedOffset, records.baseOffsetSum());
+        BatchVerifier.verifyStripe(payload, records.slotMask(), blockBits, scannedOffset, records.baseOffsetSum());
         minWindowBytes = Math.max(minWindowBytes, MIN_WINDOW_MESSAGE_COUNT * payload.readableBytes());
       }
     } catch (MalformedDataException e) {
@@ -190,7 +192,9 @@ final class StripedReader {
     while (fromOffset < scannedOffset) {
       long advancedMask = receivedOffsets.selectSlots(slotMask, fromOffset, fromOffset + 1);
       receivedOffsets.setOffsets(advancedMask, scannedOffset);
-      listener.onStripe(batches, advancedMask, fromOffset, scannedOffset, leaderEpochId, isFromReplica);
+      if (blockBits == Slots.NO_BLOCKS) {
+        listener.onStripe(batches, advancedMask, fromOffset, scannedOffset, leaderEpochId, isFromReplica);
+      }
       fromOffset = receivedOffsets.findMinOffset(slotMask);
     }
   }
@@ -199,7 +203,7 @@ final class StripedReader {
     while (!closed && owner.hasCapacity()) {
       ReassemblyBuffer.Run run = buffer.pollRun();
       if (run == null) {
-        if (receivedOffsets.getOffset(Slots.computeSlot(buffer.getNextOffset())) > buffer.getNextOffset()) {
+        if (receivedOffsets.getOffset(computeNextSlot()) > buffer.getNextOffset()) {
           owner.stopStripes("a source omitted the batch at offset " + buffer.getNextOffset());
         }
         return;
@@ -214,16 +218,20 @@ final class StripedReader {
     }
   }
 
+  private int computeNextSlot() {
+    return Slots.computeSlot(buffer.getNextOffset(), blockBits);
+  }
+
   /** Sends the scheduler's decisions, and credit. */
   private void updateStreams() {
     if (closed) {
       return;
     }
     long currentWindowBytes = Math.min(getMaxWindowBytes(), Math.max(minWindowBytes, recentIntervalBytes));
-    long missingSlotMask = owner.hasCapacity() ? 1L << Slots.computeSlot(buffer.getNextOffset()) : 0;
+    long missingSlotMask = owner.hasCapacity() ? 1L << computeNextSlot() : 0;
     for (StripeStream stream : streams.values()) {
       if (stream.isOpen) {
-        stream.assignSlots(scheduler.getSlotMask(stream.address), receivedOffsets, buffer.getNextOffset());
+        stream.assignSlots(scheduler.getSlotMask(stream.address), receivedOffsets, buffer.getNextOffset(), blockBits);
         stream.grantCredit(currentWindowBytes, rootSlotMask, missingSlotMask);
       }
     }
@@ -248,6 +256,10 @@ final class StripedReader {
 
   private void maintainStreams() {
     long nowNanos = context.loop.getNanoTime();
+    if (peerShares.isEmpty() ? !policy.acceptsBlockBits(blockBits) : blockBits != Slots.NO_BLOCKS) {
+      owner.stopStripes("blockBits=" + blockBits + " no longer fits");
+      return;
+    }
     if (peerShares.isEmpty() && policy.shouldStopStripes(nowNanos)) {
       owner.stopStripes("one connection is as fast");
       return;

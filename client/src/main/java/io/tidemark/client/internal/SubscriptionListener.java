@@ -40,7 +40,7 @@ public interface SubscriptionListener {
   }
 
   /**
-   * Reports a stripe on arrival, before {@link #onRecords} delivers its records in order.
+   * Reports a stripe without blocks on arrival, before {@link #onRecords} delivers its records in order.
    *
    * @param batches has every batch of {@code slotMask} in [{@code fromOffset}, {@code scannedOffset}), and may have
    *        others; valid only during the call, unless the listener retains it

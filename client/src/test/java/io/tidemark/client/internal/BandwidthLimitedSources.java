@@ -43,6 +43,7 @@ final class BandwidthLimitedSources {
     long slotMask = Slots.ALL;
     private final SlotOffsets offsets;
     private final Deque<Frame> frames = new ArrayDeque<>();
+    private int blockBits;
     private boolean isStriped;
     private boolean hasExhaustedCredit;
     private long creditBytes;
@@ -61,7 +62,7 @@ final class BandwidthLimitedSources {
       ByteBuf payload = Unpooled.buffer();
       for (; offset < endOffset && payload.readableBytes() < Math.min(creditBytes, MAX_MESSAGE_BYTES)
           && leaderEpochIds.applyAsLong(request.getNodeId(), offset) == leaderEpochId; offset++) {
-        int slot = Slots.computeSlot(offset);
+        int slot = Slots.computeSlot(offset, blockBits);
         if (Slots.containsSlot(slotMask, slot) && offset >= offsets.getOffset(slot)) {
           RecordBatches.setBaseOffset(payload.writeBytes(batch), payload.writerIndex() - batch.length, offset);
           baseOffsetSum += offset;
@@ -131,6 +132,7 @@ final class BandwidthLimitedSources {
       assignmentCount++;
       stream.offsets.setOffsets(slots.slotMask() & ~stream.slotMask, slots.fromOffset());
       stream.slotMask = slots.slotMask();
+      stream.blockBits = slots.blockBits();
       stream.isStriped = true;
     } else if (request.message() instanceof StreamControl.Unsubscribe) {
       streams.remove(stream);

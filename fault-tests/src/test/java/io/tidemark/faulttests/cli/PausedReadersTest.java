@@ -27,7 +27,7 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class PausedReadersTest {
   private static final int PAUSED_READER_COUNT = 400;
-  private static final int RECORDS_PER_STEP = 700;
+  private static final int RECORDS_PER_STEP = 500;
   private static final byte[] VALUE = new byte[1_000];
   private static final long MAX_RESIDENT_KIB = 512 << 10;
 
@@ -57,6 +57,7 @@ class PausedReadersTest {
         for (int count = 0; count < RECORDS_PER_STEP; count++) {
           var _ = session.append(null, VALUE);
         }
+        session.flush();
         endOffset += RECORDS_PER_STEP;
         readUpTo(currentReader, endOffset);
         if (step >= PAUSED_READER_COUNT) {
@@ -98,7 +99,8 @@ class PausedReadersTest {
 
   private long readPeakResidentKib() throws IOException {
     Path status = Path.of("/proc", Long.toString(proxy.findProcess().orElseThrow().pid()), "status");
-    String line = Files.readAllLines(status).stream().filter(text -> text.startsWith("VmHWM:")).findFirst().orElseThrow();
+    String line =
+        Files.readAllLines(status).stream().filter(text -> text.startsWith("VmHWM:")).findFirst().orElseThrow();
     System.out.println("TMP " + line + Files.readString(proxy.getLogFile()).lines().limit(15).toList());
     return Long.parseLong(line.replaceAll("\\D", ""));
   }

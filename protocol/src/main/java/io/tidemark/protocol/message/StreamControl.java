@@ -17,7 +17,8 @@ public sealed interface StreamControl extends Message {
    * with all of them. Only for a source that {@linkplain ReadResponse.Subscribed#acceptsStripes accepts stripes}.
    *
    * @param fromOffset where the slots start that the previous mask lacked; the others continue
+   * @param blockBits selects the slot of a batch; the same in every message of a subscription
    */
   @WireTag(183)
-  record AssignSlots(long slotMask, long fromOffset) implements StreamControl {}
+  record AssignSlots(long slotMask, long fromOffset, int blockBits) implements StreamControl {}
 }

@@ -43,16 +43,16 @@ public final class ProxyRegistry {
   public synchronized Response registerProxy(ProxyRequest.AnnounceProxy announcement, String peerHost) {
     removeExpiredProxies();
     ProxyInfo proxy = announcement.proxy();
-    if (proxy.logIds().size() > Limits.MAX_ANNOUNCED_LOG_COUNT
+    if (proxy.logs().size() > Limits.MAX_ANNOUNCED_LOG_COUNT
         || registrations.size() >= MAX_PROXY_COUNT && !registrations.containsKey(proxy.address())) {
       return Failure.of(ErrorCode.LIMIT_EXCEEDED, "a node lists at most " + MAX_PROXY_COUNT + " read proxies, with "
           + Limits.MAX_ANNOUNCED_LOG_COUNT + " logs each");
     }
     long lifetimeNanos = TimeUnit.MILLISECONDS.toNanos(Math.min(announcement.lifetimeMillis(), MAX_LIFETIME_MILLIS));
     registrations.put(proxy.address(), new Registration(proxy, peerHost, getNanoTime.getAsLong() + lifetimeNanos));
-    Set<Long> logIds = Set.copyOf(proxy.logIds());
+    Set<Long> logIds = Set.copyOf(proxy.listLogIds());
     return listProxies(other -> !other.proxy().address().equals(proxy.address())
-        && other.proxy().logIds().stream().anyMatch(logIds::contains), logIds, peerHost);
+        && other.proxy().listLogIds().stream().anyMatch(logIds::contains), logIds, peerHost);
   }
 
   /** Answers the search of a client on {@code peerHost}. */

@@ -131,7 +131,8 @@ final class BacklogCursors {
     if (cursor.hasWaiters()) {
       return cursor.getIdleNanos() > FollowedLog.READ_TIMEOUT.toNanos();
     }
-    return !cursor.isOpen() || cursor.getIdleNanos() > (cursor.isLarge() ? LARGE_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
+    return !cursor.isOpen()
+        || cursor.getIdleNanos() > (cursor.isLarge() ? LARGE_IDLE_TIMEOUT_NANOS : IDLE_TIMEOUT_NANOS);
   }
 
   private void openWaitingCursors() {

@@ -2,6 +2,7 @@ package io.tidemark.server.proxy;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.BooleanSupplier;
 
 /** The memory that the caches of all logs share. The oldest entry of any log is evicted first. */
 final class CacheBudget {
@@ -12,17 +13,20 @@ final class CacheBudget {
 
   private final long capacityBytes;
   private final Deque<Entry> entries = new ArrayDeque<>();
+  private final BooleanSupplier isMemoryLow;
   private long usedBytes;
 
-  CacheBudget(long capacityBytes) {
+  /** While {@code isMemoryLow}, the caches shrink to a quarter of their capacity, since only they can be dropped. */
+  CacheBudget(long capacityBytes, BooleanSupplier isMemoryLow) {
     this.capacityBytes = capacityBytes;
+    this.isMemoryLow = isMemoryLow;
   }
 
   /** Charges an entry, and evicts the oldest ones while the capacity is exceeded. */
   void addEntry(Object owner, int payloadBytes, Runnable evict) {
     entries.add(new Entry(owner, payloadBytes + ENTRY_OVERHEAD_BYTES, evict));
     usedBytes += payloadBytes + ENTRY_OVERHEAD_BYTES;
-    while (usedBytes > capacityBytes) {
+    while (usedBytes > capacityBytes || usedBytes > capacityBytes / 4 && isMemoryLow.getAsBoolean()) {
       Entry oldest = entries.remove();
       usedBytes -= oldest.sizeBytes();
       oldest.evict().run();

@@ -274,7 +274,8 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
 
   private void openUpstream(ReadResponse.ReadState start) {
     upstream =
-        new UpstreamStream(context, location, start, fanOut, this::getMinStripeOffset, this::addChunk, this::close);
+        new UpstreamStream(context, location, start, fanOut, lagMonitor, this::getMinStripeOffset, this::addChunk,
+            this::close);
   }
 
   private void addChunk(RecordChunk chunk) {

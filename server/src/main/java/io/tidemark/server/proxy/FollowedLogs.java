@@ -63,7 +63,8 @@ final class FollowedLogs {
         TimeUnit.NANOSECONDS
             .toMillis(all.stream().mapToLong(log -> log.measureStalenessNanos(nowNanos)).max().orElse(0)),
         all.stream().sorted(Comparator.comparingInt(FollowedLog::getReaderCount).reversed())
-            .limit(Limits.MAX_ANNOUNCED_LOG_COUNT).map(log -> log.getLocation().logId()).toList(),
+            .limit(Limits.MAX_ANNOUNCED_LOG_COUNT)
+            .map(log -> new ProxyInfo.LogLag(log.getLocation().logId(), log.getLagRecords())).toList(),
         context.config().httpAddress(), context.config().kafkaAddress());
   }
 

@@ -8,7 +8,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
 /**
- * Measures how far a proxy is behind a log, by asking a replica for the end offset once a second. A stream that is cut
+ * Measures how far a proxy is behind a log, by asking a replica for the end offset once a second, or on each tick
+ * while it is behind. A stream that is cut
  * off looks like an idle log otherwise. The question has no barrier, so an idle log keeps sleeping.
  */
 final class LagMonitor {
@@ -39,6 +40,14 @@ final class LagMonitor {
     return Math.max(0, knownEndOffset - getReceivedOffset.getAsLong());
   }
 
+  long getEndOffset() {
+    return Math.max(knownEndOffset, getReceivedOffset.getAsLong());
+  }
+
+  void recordEndOffset(long endOffset) {
+    knownEndOffset = Math.max(knownEndOffset, endOffset);
+  }
+
   long measureStalenessNanos(long nowNanos) {
     return nowNanos - lastProgressNanos;
   }
@@ -54,7 +63,7 @@ final class LagMonitor {
   }
 
   void pollIfDue(long nowNanos) {
-    if (polling || nowNanos - lastPollNanos < POLL_INTERVAL_NANOS) {
+    if (polling || getLagRecords() == 0 && nowNanos - lastPollNanos < POLL_INTERVAL_NANOS) {
       return;
     }
     polling = true;
@@ -64,7 +73,7 @@ final class LagMonitor {
           polling = false;
           if (response instanceof Response.Offsets offsets) {
             silentTickCount = 0;
-            knownEndOffset = Math.max(knownEndOffset, offsets.endOffset());
+            recordEndOffset(offsets.endOffset());
             if (getLagRecords() == 0) {
               recordProgress();
             }

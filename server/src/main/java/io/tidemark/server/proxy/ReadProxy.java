@@ -1,5 +1,6 @@
 package io.tidemark.server.proxy;
 
+import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.Units;
@@ -17,6 +18,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +31,8 @@ public final class ReadProxy {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadProxy.class);
   /** A proxy has a seventh of a node's memory for readers, so far fewer paused ones use it up. */
   private static final int READ_STALL_SECONDS = 2;
+  /** The uses of direct memory are each bounded, but cannot all reach their bounds together. */
+  private static final double MAX_POOL_FRACTION = 0.875;
   static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   /** Stripes from peers get four times this, which covers 0.4 s of a 150 MB/s log. */
   static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
@@ -57,9 +61,12 @@ public final class ReadProxy {
     resources = new NodeResources(limits, loop, READ_STALL_SECONDS);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
     announcer = new Announcer(client);
-    context = new ProxyContext(config, client, streamClient, new CacheBudget(config.tailCacheBytes() * 3 / 4),
-        new CacheBudget(config.tailCacheBytes() / 4),
-        new BacklogCursors(backlogClient), announcer::getPeers);
+    BooleanSupplier isMemoryLow = () -> network.getAllocator() instanceof ByteBufAllocatorMetricProvider pool
+        && pool.metric().usedDirectMemory() > MAX_POOL_FRACTION * limits.directBytes();
+    context =
+        new ProxyContext(config, client, streamClient, new CacheBudget(config.tailCacheBytes() * 3 / 4, isMemoryLow),
+            new CacheBudget(config.tailCacheBytes() / 4, isMemoryLow),
+            new BacklogCursors(backlogClient), announcer::getPeers);
     logs = new FollowedLogs(context);
   }
 

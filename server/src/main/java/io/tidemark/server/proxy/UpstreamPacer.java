@@ -42,6 +42,8 @@ final class UpstreamPacer {
   /** The lag that the readers have not caused. */
   private long baseLagNanos;
   private long lastHoldNanos;
+  private boolean isAheadOfGroup;
+  private long groupLagNanos;
   private boolean pollScheduled;
 
   /** {@code maxUnreadBytes} is how far the credit may be ahead of the readers. */
@@ -68,17 +70,23 @@ final class UpstreamPacer {
     releaseChunks();
   }
 
+  /** Passes the results of {@link PeerLags}. While many proxies are late, the readers may add that lag too. */
+  void setGroupState(boolean isAhead, long lagNanos) {
+    isAheadOfGroup = isAhead;
+    groupLagNanos = lagNanos;
+  }
+
   private void releaseChunks() {
     ReaderPositions.Summary readers = summarizeReaders.get();
     long nowNanos = loop.getNanoTime();
     while (!heldChunks.isEmpty()) {
       long lagNanos = nowNanos - heldChunks.element().appendNanos();
       baseLagNanos = nowNanos - lastHoldNanos > MAX_ADDED_LAG_NANOS ? lagNanos : Math.min(baseLagNanos, lagNanos);
-      boolean isTolerable = lagNanos - baseLagNanos < MAX_ADDED_LAG_NANOS;
+      boolean isTolerable = lagNanos - baseLagNanos < MAX_ADDED_LAG_NANOS + groupLagNanos;
       boolean waitsForFastest = isTolerable || readers.isMaxActive() && lagNanos < MAX_FASTEST_LAG_NANOS;
       long readOffset = Math.min(isTolerable ? readers.minActiveOffset() : Long.MAX_VALUE,
           waitsForFastest ? readers.maxOffset() : Long.MAX_VALUE);
-      if (!returnCreditIfRead(readOffset, nowNanos)) {
+      if (isAheadOfGroup || !returnCreditIfRead(readOffset, nowNanos)) {
         lastHoldNanos = nowNanos;
         schedulePoll();
         return;

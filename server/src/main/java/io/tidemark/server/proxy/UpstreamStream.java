@@ -14,12 +14,14 @@ import io.tidemark.protocol.stripe.ForwardingPlan;
 import io.tidemark.server.read.FanOut;
 import io.tidemark.server.read.RecordChunk;
 import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Collectors;
 
 /**
  * The one subscription by which a proxy receives the new records of a log. It takes most stripes from the other proxies
@@ -31,6 +33,8 @@ final class UpstreamStream implements SubscriptionListener {
   private final ProxyContext context;
   private final long logId;
   private final FanOut fanOut;
+  private final LagMonitor lagMonitor;
+  private final PeerLags peerLags;
   private final Consumer<RecordChunk> onChunk;
   private final Consumer<Failure> onEnded;
   private final AsyncSubscription subscription;
@@ -48,10 +52,12 @@ final class UpstreamStream implements SubscriptionListener {
    * @param onEnded called if the stream cannot continue on any source
    */
   UpstreamStream(ProxyContext context, Response.LogLocation location, ReadResponse.ReadState start, FanOut fanOut,
-      LongSupplier getMinCachedOffset,
+      LagMonitor lagMonitor, LongSupplier getMinCachedOffset,
       Consumer<RecordChunk> onChunk, Consumer<Failure> onEnded) {
     this.context = context;
     this.fanOut = fanOut;
+    this.lagMonitor = lagMonitor;
+    peerLags = new PeerLags(context.stripeBudget().getCapacityBytes());
     logId = location.logId();
     this.onChunk = onChunk;
     this.onEnded = onEnded;
@@ -66,10 +72,17 @@ final class UpstreamStream implements SubscriptionListener {
         subscription::returnCredit);
   }
 
-  /** Recomputes the sources of the stripes if other proxies follow the log than before. */
+  /** Recomputes the sources of the stripes if other proxies follow the log than before, or are out of reach. */
   void updatePeers() {
-    Set<Address> announced = context.getPeers().get().stream().filter(peer -> peer.logIds().contains(logId))
-        .map(ProxyInfo::address).collect(Collectors.toSet());
+    Map<Address, Long> lagsByPeer = new HashMap<>();
+    for (ProxyInfo peer : context.getPeers().get()) {
+      peer.logs().stream().filter(log -> log.logId() == logId)
+          .forEach(log -> lagsByPeer.put(peer.address(), log.lagRecords()));
+    }
+    peerLags.addSample(context.getEventLoop().getNanoTime(), lagMonitor.getEndOffset(), lagMonitor.getLagRecords(),
+        List.copyOf(lagsByPeer.values()));
+    pacer.setGroupState(peerLags.isAheadOfGroup(), peerLags.getGroupLagNanos());
+    Set<Address> announced = peerLags.isIsolated() ? Set.of() : lagsByPeer.keySet();
     if (!announced.equals(peers)) {
       peers = announced;
       ForwardingPlan.Role<Address> role = ForwardingPlan.computeRole(context.config().address(), peers);
@@ -91,6 +104,8 @@ final class UpstreamStream implements SubscriptionListener {
   @Override
   public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
     int sizeBytes = batches.readableBytes();
+    lagMonitor.recordEndOffset(visibleOffset);
+    peerLags.recordChunk(sizeBytes, toOffset - fromOffset);
     onChunk.accept(new RecordChunk(fromOffset, toOffset, leaderEpochId, OwnedBuffers.retainOrCopy(batches)));
     while (!earlyStripes.isEmpty() && earlyStripes.element().endOffset() <= toOffset) {
       EarlyStripe stripe = earlyStripes.remove();

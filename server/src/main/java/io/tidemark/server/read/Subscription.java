@@ -6,6 +6,8 @@ import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.stripe.Slots;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
@@ -78,18 +80,17 @@ public final class Subscription {
     readIfBehind();
   }
 
-  /** Applies {@link io.tidemark.protocol.message.StreamControl.AssignSlots}. */
-  public void assignSlots(long slotMask, long fromOffset) {
-    if (group == null || fromOffset < 0 || filteredSender != null) {
-      fail(Failure.of(ErrorCode.INVALID_ARGUMENT,
-          "AssignSlots with fromOffset=" + fromOffset
-              + " needs an open, unfiltered subscription and an offset from 0"));
+  public void assignSlots(StreamControl.AssignSlots slots) {
+    if (group == null || slots.fromOffset() < 0 || filteredSender != null || slots.blockBits() < 0
+        || slots.blockBits() > Slots.MAX_BLOCK_BITS || stripe != null && stripe.getBlockBits() != slots.blockBits()) {
+      fail(Failure.of(ErrorCode.INVALID_ARGUMENT, slots + " needs an open, unfiltered subscription, an offset from 0,"
+          + " and unchanged blockBits from 0 to " + Slots.MAX_BLOCK_BITS));
       return;
     }
     if (stripe == null) {
-      stripe = new StripeCursor(nextOffset);
+      stripe = new StripeCursor(nextOffset, slots.blockBits());
     }
-    stripe.assignSlots(slotMask, fromOffset);
+    stripe.assignSlots(slots.slotMask(), slots.fromOffset());
     nextOffset = stripe.getNextOffset();
     hasMissedStripe = true;
     readIfBehind();
@@ -367,9 +368,12 @@ public final class Subscription {
     if (isBackedUp() && (nextOffset < visibleOffset || hasMissedStripe)) {
       scheduleRetry();
     } else if (nextOffset < visibleOffset) {
+      if (stripe != null) {
+        nextOffset = stripe.skipOtherBlocks(visibleOffset);
+      }
       readBytes = quota.isUnderPressure()
           ? BacklogReader.MIN_READ_BYTES
-          : Math.clamp(stripe == null ? creditBytes : stripe.estimateStreamBytes(creditBytes),
+          : Math.clamp(stripe == null ? creditBytes : stripe.estimateReadBytes(creditBytes),
               BacklogReader.MIN_READ_BYTES, BacklogReader.MAX_READ_BYTES);
       readWhenGranted(quota.reserve(Math.max(readBytes, lastReadBytes)));
     }

@@ -62,7 +62,7 @@ public final class ClientSubscriptions {
     }
     switch (control) {
       case StreamControl.AddCredit credit -> subscription.addCredit(credit.creditBytes());
-      case StreamControl.AssignSlots slots -> subscription.assignSlots(slots.slotMask(), slots.fromOffset());
+      case StreamControl.AssignSlots slots -> subscription.assignSlots(slots);
       case StreamControl.Unsubscribe _ -> subscription.close();
     }
   }

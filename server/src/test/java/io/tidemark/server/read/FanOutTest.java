@@ -1,7 +1,6 @@
 package io.tidemark.server.read;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.watermark.Floor;
@@ -10,6 +9,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.protocol.stripe.Slots;
 import io.tidemark.server.runtime.CatchUpBudget;
@@ -311,7 +311,7 @@ class FanOutTest {
   @Test
   void sendsOnlyTheAssignedSlotsWithTheScannedOffset() {
     Subscriber subscriber = subscribeLocally();
-    subscriber.subscription.assignSlots(0xFFFF, 0);
+    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0xFFFF, 0, Slots.NO_BLOCKS));
 
     appendRecords(100);
 
@@ -324,11 +324,11 @@ class FanOutTest {
   @Test
   void startsAddedSlotsAtTheirOffsetWithoutRepeatingTheOthers() {
     Subscriber subscriber = subscribeLocally();
-    subscriber.subscription.assignSlots(0xFFFF, 0);
+    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0xFFFF, 0, Slots.NO_BLOCKS));
     appendRecords(100);
     subscriber.offsets.clear();
 
-    subscriber.subscription.assignSlots(0xFFFF_FFFFL, 40);
+    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0xFFFF_FFFFL, 40, Slots.NO_BLOCKS));
     runTasks();
 
     assertThat(subscriber.offsets).isEqualTo(listOffsets(0xFFFF_0000L, 40, 100)).isNotEmpty();
@@ -337,11 +337,11 @@ class FanOutTest {
   @Test
   void refusesAddedSlotsBelowTheFloor() {
     Subscriber subscriber = subscribeLocally();
-    subscriber.subscription.assignSlots(0, 0);
+    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0, 0, Slots.NO_BLOCKS));
     appendRecords(100);
     source.floor = new Floor(50);
 
-    subscriber.subscription.assignSlots(0xFFFF, 40);
+    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0xFFFF, 40, Slots.NO_BLOCKS));
     runTasks();
 
     assertThat(subscriber.offsets).isEmpty();
@@ -355,7 +355,7 @@ class FanOutTest {
     forwardStripe(chunks.get(0), 0xFFFF);
     Subscriber unstriped = subscribeLocally();
     Subscriber striped = subscribeLocally();
-    striped.subscription.assignSlots(0xFF_FF00, 0);
+    striped.subscription.assignSlots(new StreamControl.AssignSlots(0xFF_FF00, 0, Slots.NO_BLOCKS));
 
     forwardStripe(chunks.get(1), 0xFFFF);
 
@@ -376,15 +376,14 @@ class FanOutTest {
     assertFailedWithoutRecords(subscriber, ErrorCode.REPLICA_UNAVAILABLE);
   }
 
-  /** A known issue: the slots are interleaved batch by batch, so each source of a cold read scans the whole range. */
   @Test
-  void expectedToFailColdStripeReadsAboutItsOwnShareOfTheDisk() {
+  void stripeOfBlocksReadsAboutItsOwnShareOfTheDisk() {
     for (int count = 0; count < 32; count++) {
       appendUncachedRecords(16);
     }
     Subscriber subscriber = openSubscription(new LogRequest.Subscribe(1, 0, true, "", 0));
     long quarterMask = Slots.getGroupMask(0) | Slots.getGroupMask(1);
-    subscriber.subscription.assignSlots(quarterMask, 0);
+    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(quarterMask, 0, 4));
     subscriber.subscription.addCredit(CREDIT_BYTES);
     runTasks();
 
@@ -393,9 +392,22 @@ class FanOutTest {
       completeRead();
     }
 
-    assertThat(subscriber.offsets).isEqualTo(listOffsets(quarterMask, 0, 32 * 16));
-    int chunkCount = readCount;
-    assertThatThrownBy(() -> assertThat(chunkCount).isLessThan(16)).isInstanceOf(AssertionError.class);
+    assertThat(subscriber.offsets).isEqualTo(LongStream.range(0, 32 * 16).filter(offset -> offset / 16 % 4 == 0)
+        .boxed().toList());
+    // The three chunks after its last block are read too, so that the reader learns that it is current.
+    assertThat(readCount).isEqualTo(8 + 3);
+  }
+
+  @Test
+  void refusesBlockBitsThatAreOutOfRangeOrChanged() {
+    for (int blockBits : List.of(-1, Slots.MAX_BLOCK_BITS + 1, 5)) {
+      Subscriber subscriber = openSubscription(new LogRequest.Subscribe(1, 0, true, "", 0));
+      subscriber.subscription.assignSlots(new StreamControl.AssignSlots(1, 0, blockBits == 5 ? 4 : blockBits));
+      subscriber.subscription.assignSlots(new StreamControl.AssignSlots(3, 0, blockBits));
+      runTasks();
+
+      assertFailedWithoutRecords(subscriber, ErrorCode.INVALID_ARGUMENT);
+    }
   }
 
   private static void assertFailedWithoutRecords(Subscriber subscriber, ErrorCode expectedCode) {
@@ -412,7 +424,7 @@ class FanOutTest {
 
   private static List<Long> listOffsets(long slotMask, long fromOffset, long toOffset) {
     return LongStream.range(fromOffset, toOffset)
-        .filter(offset -> Slots.containsSlot(slotMask, Slots.computeSlot(offset))).boxed().toList();
+        .filter(offset -> Slots.containsSlot(slotMask, Slots.computeSlot(offset, Slots.NO_BLOCKS))).boxed().toList();
   }
 
   private void forwardStripe(RecordChunk chunk, long slotMask) {
