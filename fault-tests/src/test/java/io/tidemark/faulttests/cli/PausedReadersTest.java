@@ -15,6 +15,7 @@ import io.tidemark.protocol.model.Address;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -27,7 +28,9 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class PausedReadersTest {
   private static final int PAUSED_READER_COUNT = 400;
-  private static final int RECORDS_PER_STEP = 500;
+  private static final int STEP_COUNT = 200;
+  private static final int RECORDS_PER_STEP = 2_000;
+  private static final int FETCH_BYTES = 4 << 20;
   private static final byte[] VALUE = new byte[1_000];
   private static final long MAX_RESIDENT_KIB = 512 << 10;
 
@@ -53,16 +56,15 @@ class PausedReadersTest {
     try (AppendSession session = cluster.getClient().openSession("orders");
         LogReader currentReader = openReader(0)) {
       long endOffset = 0;
-      for (int step = 0; step < 2 * PAUSED_READER_COUNT; step++) {
+      for (int step = 0; step < STEP_COUNT; step++) {
         for (int count = 0; count < RECORDS_PER_STEP; count++) {
           var _ = session.append(null, VALUE);
         }
         session.flush();
         endOffset += RECORDS_PER_STEP;
         readUpTo(currentReader, endOffset);
-        if (step >= PAUSED_READER_COUNT) {
-          // Every fourth is current when it pauses, and so holds records that the cache evicts later.
-          addPausedReader(step % 4 == 0 ? endOffset : (step * 37L % PAUSED_READER_COUNT) * RECORDS_PER_STEP);
+        if (step == STEP_COUNT / 2) {
+          addPausedReaders(endOffset);
         }
       }
       try (LogReader lateReader = openReader(endOffset / 2)) {
@@ -87,14 +89,43 @@ class PausedReadersTest {
     } while (batch.nextOffset() < endOffset);
   }
 
-  private void addPausedReader(long offset) throws IOException {
+  private void addPausedReaders(long endOffset) throws IOException {
+    Address kafkaAddress = proxy.loadConfig().kafkaAddress().orElseThrow();
+    for (int index = 0; index < PAUSED_READER_COUNT; index++) {
+      long offset = endOffset * (index * 37 % PAUSED_READER_COUNT) / PAUSED_READER_COUNT;
+      if (index % 4 == 0) {
+        sendWithoutReading(address, encodeSubscription(offset));
+      } else {
+        sendWithoutReading(kafkaAddress, encodeKafkaFetches(offset));
+      }
+    }
+  }
+
+  private void sendWithoutReading(Address target, ByteBuf requests) throws IOException {
     var socket = new Socket();
     pausedReaders.add(socket);
     socket.setReceiveBufferSize(4 << 10);
-    socket.connect(new InetSocketAddress(address.host(), address.port()));
+    socket.connect(new InetSocketAddress(target.host(), target.port()));
+    requests.readBytes(socket.getOutputStream(), requests.readableBytes());
+  }
+
+  /** Returns six requests of version 4, each for 4 MiB of partition 0. */
+  private static ByteBuf encodeKafkaFetches(long offset) {
+    ByteBuf requests = Unpooled.buffer();
+    for (int index = 0; index < 6; index++) {
+      ByteBuf request = Unpooled.buffer().writeShort(1).writeShort(4).writeInt(index).writeShort(-1);
+      request.writeInt(-1).writeInt(100).writeInt(FETCH_BYTES).writeInt(FETCH_BYTES).writeByte(0);
+      request.writeInt(1).writeShort(6).writeBytes("orders".getBytes(StandardCharsets.UTF_8));
+      request.writeInt(1).writeInt(0).writeLong(offset).writeInt(FETCH_BYTES);
+      requests.writeInt(request.readableBytes()).writeBytes(request);
+    }
+    return requests;
+  }
+
+  private ByteBuf encodeSubscription(long offset) {
     ByteBuf frame = Unpooled.buffer();
     FrameCodec.writeFrameStart(frame, 1, new LogRequest.Subscribe(logId, offset, false, "", 24 << 20), 0);
-    frame.readBytes(socket.getOutputStream(), frame.readableBytes());
+    return frame;
   }
 
   private long readPeakResidentKib() throws IOException {

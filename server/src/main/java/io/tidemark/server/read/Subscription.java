@@ -36,6 +36,8 @@ public final class Subscription {
   /** The heap objects with which a connection queues a shared buffer. */
   private static final int VIEW_BYTES = 256;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  /** For how long a reader counts as current after it was. */
+  private static final long CURRENT_GRACE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Connection connection;
   private final long requestId;
@@ -56,6 +58,7 @@ public final class Subscription {
   private boolean hasMissedStripe;
   private boolean hasExhaustedCredit;
   private long visibleOffset;
+  private long currentUntilNanos;
   private long creditBytes;
   /** Set from the request for a read's memory until the read completes. */
   private MemoryQuota.@Nullable Reservation readReservation;
@@ -72,6 +75,7 @@ public final class Subscription {
     this.requestId = requestId;
     this.request = request;
     this.onClosed = onClosed;
+    currentUntilNanos = connection.getEventLoop().getNanoTime();
     creditBytes = Math.min(request.creditBytes(), Limits.MAX_CREDIT_BYTES);
   }
 
@@ -165,6 +169,9 @@ public final class Subscription {
 
   /** Sends those of {@code chunks} that continue the subscription, as far as the credit and the memory go. */
   void offerRecords(List<RecordChunk> chunks, ReadResponse.Records header) {
+    if (nextOffset >= visibleOffset) {
+      currentUntilNanos = getEventLoop().getNanoTime() + CURRENT_GRACE_NANOS;
+    }
     visibleOffset = Math.max(visibleOffset, header.visibleOffset());
     pushChunks(chunks, header);
     readIfBehind();
@@ -206,7 +213,7 @@ public final class Subscription {
       lastReadBytes = sumBytes(chunks);
       if (lastReadBytes > 2 * reservation.getSizeBytes()) {
         reservation.close();
-        reservation = quota.reserve(lastReadBytes);
+        reservation = reserveMemory(lastReadBytes);
       }
       if (reservation.isGranted()) {
         reservation.resize(lastReadBytes);
@@ -375,8 +382,16 @@ public final class Subscription {
           ? BacklogReader.MIN_READ_BYTES
           : Math.clamp(stripe == null ? creditBytes : stripe.estimateReadBytes(creditBytes),
               BacklogReader.MIN_READ_BYTES, BacklogReader.MAX_READ_BYTES);
-      readWhenGranted(quota.reserve(Math.max(readBytes, lastReadBytes)));
+      readWhenGranted(reserveMemory(Math.max(readBytes, lastReadBytes)));
     }
+  }
+
+  /** A reader that has only missed a push does not queue behind the paused readers, each of which takes seconds. */
+  private MemoryQuota.Reservation reserveMemory(long sizeBytes) {
+    MemoryQuota.Reservation overdraft = getEventLoop().getNanoTime() - currentUntilNanos < 0
+        ? quota.tryOverdraw(sizeBytes)
+        : null;
+    return overdraft != null ? overdraft : quota.reserve(sizeBytes);
   }
 
   private void scheduleRetry() {
