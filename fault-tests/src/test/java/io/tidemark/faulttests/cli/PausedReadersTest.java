@@ -132,7 +132,6 @@ class PausedReadersTest {
     Path status = Path.of("/proc", Long.toString(proxy.findProcess().orElseThrow().pid()), "status");
     String line =
         Files.readAllLines(status).stream().filter(text -> text.startsWith("VmHWM:")).findFirst().orElseThrow();
-    System.out.println("TMP " + line + Files.readString(proxy.getLogFile()).lines().limit(15).toList());
     return Long.parseLong(line.replaceAll("\\D", ""));
   }
 }

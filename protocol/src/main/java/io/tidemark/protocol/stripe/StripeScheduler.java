@@ -255,7 +255,8 @@ public final class StripeScheduler<K> {
         .filter(source -> source.slotMask != 0 && !hasRootSlots(source) && tick >= source.nextReductionTick
             && isLagging(source, fastest))
         .max(Comparator.comparingDouble(source -> source.lagTicks)).ifPresent(slowest -> {
-          if (hasLongQueue(slowest, fastest)) {
+          // Without a second replica, the rest might not carry the stream and the queue that they send again.
+          if (hasLongQueue(slowest, fastest) && streamReplicas().noneMatch(this::isBackingOff)) {
             replaceSource(slowest, List.of(slowest));
             return;
           }
