@@ -29,7 +29,7 @@ public final class Slots {
         : Integer.reverse((int) (baseOffset >>> blockBits)) >>> Integer.SIZE - Integer.numberOfTrailingZeros(COUNT);
   }
 
-  /** Returns the first offset from {@code offset} on that is in a block of {@code slotMask}, or {@link Long#MAX_VALUE}. */
+  /** Returns the first offset from {@code offset} on in a block of {@code slotMask}, or {@link Long#MAX_VALUE}. */
   public static long findBlock(long slotMask, long offset, int blockBits) {
     long candidate = offset;
     for (int count = 0; count < COUNT; count++) {

@@ -124,7 +124,7 @@ final class BacklogCursor implements SubscriptionListener {
     return hasWaiters() && !isLarge() && receivedBytes >= 8L * SMALL_WINDOW_BYTES;
   }
 
-  /** Returns whether {@code follower} is behind, and worth waiting for so that one cursor serves the readers of both. */
+  /** Returns whether {@code follower} is behind and worth waiting for, so that one cursor serves all readers. */
   boolean shouldWaitFor(BacklogCursor follower) {
     // The margin keeps a cursor from closing and opening with every change of the follower's speed.
     double reachableRecordCount =

@@ -38,7 +38,7 @@ final class BacklogReader {
     recentReads = new RecentReads(context);
   }
 
-  /** Ends in one call of {@link Subscription#onReadCompleted}, {@link Subscription#resumeRead} or {@link Subscription#fail}. */
+  /** Ends in one call of the subscription's {@code onReadCompleted}, {@code resumeRead} or {@code fail}. */
   void readRecords(Subscription subscription, long offset, long creditBytes) {
     if (!checkOffset(subscription, offset)) {
       return;
