@@ -19,6 +19,8 @@ public final class SegmentTable {
   /** For each of the first segments, whose checkpoints are written, the overhead of all before it; then their total. */
   private final List<Long> overheadSums = new ArrayList<>(List.of(0L));
   private long latestOverheadBytes = FIXED_OVERHEAD_BYTES;
+  private long completedSegmentBytes;
+  private long completedSegmentMillis = 1;
 
   public SegmentTable(List<LogTail> starts) {
     this.starts = new ArrayList<>(starts);
@@ -88,7 +90,19 @@ public final class SegmentTable {
     }
   }
 
+  /** Returns the size of the last segment that was completed since this table was created, or 0. */
+  public long getCompletedSegmentBytes() {
+    return completedSegmentBytes;
+  }
+
+  /** Returns the time in which that segment was written; at least 1. */
+  public long getCompletedSegmentMillis() {
+    return completedSegmentMillis;
+  }
+
   public void addStart(LogTail start) {
+    completedSegmentBytes = start.bytePosition() - getLastStart().bytePosition();
+    completedSegmentMillis = Math.max(1, start.timeMillis() - getLastStart().timeMillis());
     starts.add(start);
   }
 

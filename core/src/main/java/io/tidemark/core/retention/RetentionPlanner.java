@@ -80,7 +80,7 @@ public final class RetentionPlanner {
 
   private Optional<LeaderCommand> planPrefixTruncation() {
     long retainBytes = data.budget.getRetainBytes(data.getBlobBytes());
-    long targetOffset = Math.max(extent.findSegmentOffsetFrom(demandBytePosition - retainBytes),
+    long targetOffset = Math.max(findRetainedOffset(retainBytes),
         extent.findChargedOffsetFrom(demandBytePosition - data.budget.getMaxRetainBytes(data.getBlobBytes())));
     if (data.archive.isPresent()) {
       long toOffset = extent.findSegmentStart(Math.min(targetOffset, data.getPinnedOffset())).getEndOffset();
@@ -101,6 +101,19 @@ public final class RetentionPlanner {
     }
     return Optional.of(new LeaderCommand.AdvanceFloor(cut.toOffset(), DecisionWriter.SYSTEM_ACTOR,
         describeUse() + ", above retain-bytes of " + Units.formatSize(retainBytes), cut));
+  }
+
+  /**
+   * Returns the first segment within {@code retainBytes} of the end. A segment that the append rate has enlarged may
+   * hold most of those bytes, so it stays until all of it is beyond them.
+   */
+  private long findRetainedOffset(long retainBytes) {
+    long offset = extent.findSegmentOffsetFrom(demandBytePosition - retainBytes);
+    long segmentBytes = data.budget.getSegmentBytes();
+    return data.budget.getMaxSegmentBytes() > segmentBytes
+        && demandBytePosition - extent.findSegmentStart(offset).bytePosition() < retainBytes - segmentBytes
+            ? extent.findSegmentStart(offset - 1).getEndOffset()
+            : offset;
   }
 
   /**

@@ -33,11 +33,20 @@ public record Budget(long totalBytes, LogSettings settings) {
     return getPercentage(95);
   }
 
-  /** Returns the size of new segments. The cap keeps one partly filled segment well within the reserve. */
+  /** Returns the size of new segments, which lets a cut end within an eighth of retain-bytes. */
   public long getSegmentBytes() {
-    long derivedBytes = Math.clamp(Math.min(Math.max(totalBytes / 64, EFFICIENT_SEGMENT_BYTES), getRetainBytes(0) / 8),
-        MIN_SEGMENT_BYTES,
-        MAX_SEGMENT_BYTES);
+    return computeSegmentBytes(getRetainBytes(0) / 8);
+  }
+
+  /** Returns the size to which a high append rate may raise {@link #getSegmentBytes}. */
+  public long getMaxSegmentBytes() {
+    return settings.retainBytes() > 0 ? computeSegmentBytes(MAX_SEGMENT_BYTES) : getSegmentBytes();
+  }
+
+  /** The cap keeps one partly filled segment well within the reserve. */
+  private long computeSegmentBytes(long maxDerivedBytes) {
+    long derivedBytes = Math.clamp(Math.min(Math.max(totalBytes / 64, EFFICIENT_SEGMENT_BYTES), maxDerivedBytes),
+        MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES);
     return Math.max(1, Math.min(settings.segmentBytes() > 0 ? settings.segmentBytes() : derivedBytes, totalBytes / 32));
   }
 

@@ -12,6 +12,11 @@ public final class SegmentOverhead {
   /** An enlarged segment has at most this many times its own overhead, and this fraction of the budget. */
   private static final int MAX_OVERHEAD_FACTOR = 16;
   private static final int MAX_BUDGET_DIVISOR = 4;
+  /**
+   * Starting and deleting a segment takes about ten flushes, which no other log shares. See
+   * journal/decisions/225-segments-follow-the-rate.md.
+   */
+  private static final long MIN_SEGMENT_MILLIS = 2_000;
 
   private SegmentOverhead() {}
 
@@ -25,8 +30,19 @@ public final class SegmentOverhead {
     return segments.getStarts().get(segmentIndex).bytePosition() - getChargedBytes(segments, segmentIndex);
   }
 
-  /** Returns the size of new segments: the budget's, unless that spends too much of it on checkpoints. */
+  /** Returns the size of new segments: the budget's, unless that costs too much space or too many flushes. */
   public static long chooseSegmentBytes(SegmentTable segments, Budget budget) {
+    return Math.max(computeSizeForCheckpoints(segments, budget), computeSizeForRate(segments, budget));
+  }
+
+  /** Returns a power of two, so that spares keep their size. It at most doubles, so that one burst changes little. */
+  private static long computeSizeForRate(SegmentTable segments, Budget budget) {
+    double factor = Math.min(2, (double) MIN_SEGMENT_MILLIS / segments.getCompletedSegmentMillis());
+    long nearestBytes = Long.highestOneBit((long) (segments.getCompletedSegmentBytes() * factor * Math.sqrt(2)));
+    return Math.min(nearestBytes, budget.getMaxSegmentBytes());
+  }
+
+  private static long computeSizeForCheckpoints(SegmentTable segments, Budget budget) {
     long totalBytes = budget.totalBytes();
     if (segments.getOverheadBytes(0) <= Math.max(MIN_ENLARGING_BYTES, totalBytes / ENLARGING_BUDGET_DIVISOR)) {
       return budget.getSegmentBytes();
