@@ -60,7 +60,7 @@ class FailoverCostTest {
           NODE_COUNT, LOG_COUNT, duration.toMillis(), electionCount, campaigns.size() / electionCount, flushCount,
           frameCount, cpuNanos / 1e6 / electionCount, frameCountsByType);
     }
-    assertThat(duration).isLessThan(Duration.ofSeconds(NODE_COUNT <= 300 ? 1 : 3));
+    assertThat(duration).isLessThan(Duration.ofSeconds(1));
     assertThat(campaigns.size() / electionCount).as("campaigns per election").isBetween(1.0, 1.1);
     // Without sharing, each of at least three voters flushes its vote twice and the first entry once.
     // Above 60 nodes, the count can include the flushes of the controller's commands.
