@@ -40,8 +40,9 @@ public record WriteProbe(String bootstrap, int shareIndex, int shareCount, Durat
         Thread.sleep(Duration.between(Instant.now(), start));
       }
       Queue<Long> delaysMillis = new ConcurrentLinkedQueue<>();
+      // The client closes these sessions at its end, so that their second entries delay no measurement.
       TaskGroup.runForEach(names, name -> () -> {
-        client.openSession(name, SESSION_NAME).close();
+        client.openSession(name, SESSION_NAME);
         delaysMillis.add(Duration.between(start, Instant.now()).toMillis());
       });
       List<Long> sorted = delaysMillis.stream().sorted().toList();
