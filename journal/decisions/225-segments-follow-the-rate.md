@@ -1,0 +1,24 @@
+# Segments follow the append rate
+
+## Problem
+
+With 500 partitions on 100 machines, the median append took over 200 ms on idle processors, and the p99 was 39 s at 856,000 records/s
+([entry 162](../measurements/162-scale-rows.md)).
+
+**Wrong guesses:** the producer's window, its buffer, its rounds, and the single event loop of a three-core node. With the same load per node, partition and session,
+ten nodes on tmpfs had a median of 27 to 33 ms on a loaded machine. They did show the 400 ms "at a tenth of the rate": it is the first seconds, before the code is compiled.
+
+**Cause.** Each node then got its own ext4 file system on a loop device, where a flush takes as long as on those machines. The median rose to 106 ms, with the
+event loops at 0.44 cores and the devices always busy. The run had set `retain-bytes=2MiB`, and a segment had at most an eighth of that. A node therefore started about 200
+segments a second, each with a checkpoint, an index and a deletion. The busiest partition of the large run needed 330 a second by itself, one after the other.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| Correct the benchmark's setting | Any user could make the same choice, and nothing would name the cause |
+| Ignore `retain-bytes` for the size | A quiet log with a large budget would keep up to 128 MiB more than it was told to |
+| A segment lasts about 2 s, up to the size that the budget alone would give | Chosen. The size at most doubles from one segment to the next |
+
+The leader marks each segment's first entry, so no format changes. A cut ends at a segment's start, and could have left almost nothing of `retain-bytes`.
+It now keeps an enlarged segment until all of it is older, so such a log holds up to 1/32 of its budget more.
