@@ -92,8 +92,22 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
   <T> void runOnTree(Function<ArchiveTree, CompletableFuture<T>> operation, Consumer<T> onSuccess,
       Consumer<Failure> onFailure) {
     List<ArchiveRef> roots = findState().orElseThrow().roots();
+    long floorOffset = replica.getState().getFloor().offset();
     runOnStore(replica.getState().getSettings().archiveUri(),
-        store -> operation.apply(new ArchiveTree(store, resources.getCache(), roots)), onSuccess, onFailure);
+        store -> operation.apply(new ArchiveTree(store, resources.getCache(), roots)), onSuccess,
+        failure -> confirmDamage(failure, floorOffset, onFailure));
+  }
+
+  /** The leader deletes the objects below a cut, so one is lost only if {@code floorOffset} is still the floor. */
+  private void confirmDamage(Failure failure, long floorOffset, Consumer<Failure> onFailure) {
+    if (failure.code() != ErrorCode.CORRUPT_DATA) {
+      onFailure.accept(failure);
+      return;
+    }
+    replica.getRaft().addReadBarrier(hasPassed -> replica.scheduleTask(0,
+        () -> onFailure.accept(hasPassed && replica.getState().getFloor().offset() == floorOffset
+            ? failure
+            : Failure.of(ErrorCode.REPLICA_UNAVAILABLE, failure.message() + "; a later cut may have deleted it"))));
   }
 
   /** Like {@link #runOnTree}, for any store. */

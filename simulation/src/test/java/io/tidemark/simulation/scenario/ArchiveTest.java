@@ -391,6 +391,22 @@ class ArchiveTest extends Scenario {
   }
 
   @Test
+  void replicaThatMissedACutReportsNoDamageForTheDeletedObjects() {
+    appendAndArchive(8);
+    cluster.runFor(OBSERVATION_TIME);
+    String firstKey = listKeys("/entries/").getFirst();
+    filter.isolateNodes(nodeE);
+    deleteExistingEntries();
+    runUntil("the deletion of the first object", () -> !store.getObjects().containsKey(firstKey));
+
+    var read = client.readRecords(log, new SubscriptionSpec(0, false, true, nodeE.getNodeId(), "", TIMEOUT));
+    cluster.runFor(OBSERVATION_TIME);
+    removeFaults();
+
+    assertThatThrownBy(() -> cluster.awaitResult(read)).hasFieldOrPropertyWithValue("code", ErrorCode.BELOW_FLOOR);
+  }
+
+  @Test
   void originalDeletesNothingThatARestoreRefersTo() {
     appendAndArchive(6);
     cluster.awaitResult(client.uploadSnapshot(log, 3, "ledger", new byte[1000]));
