@@ -48,6 +48,9 @@ final class MutantCommand implements Callable<Integer> {
   @Option(names = "--jobs", description = "Mutants that run at once.")
   private int jobCount = Math.max(1, Runtime.getRuntime().availableProcessors() / 2);
 
+  @Option(names = "--named-only", description = "Runs only the scenario that each mutant names, and no seeds.")
+  private boolean namedOnly;
+
   @Parameters(paramLabel = "MUTANT", description = "The mutants to run. Default: all.")
   private List<String> names = new ArrayList<>();
 
@@ -68,10 +71,10 @@ final class MutantCommand implements Callable<Integer> {
     Path outputDirectory = Files.createTempDirectory(home.resolve("simulation/target"), "mutants-");
     System.out.println("The classes and the output of each run are in " + outputDirectory);
     try (ExecutorService pool = Executors.newFixedThreadPool(Math.max(1, jobCount))) {
-      Future<Outcome> control = pool.submit(() -> runChecks(outputDirectory.resolve("unchanged")));
+      Future<Outcome> control = pool.submit(() -> runChecks(outputDirectory.resolve("unchanged"), mutants));
       List<Future<Outcome>> outcomes = mutants.stream().map(mutant -> pool.submit(() -> {
         mutant.compileTo(Files.createDirectory(outputDirectory.resolve(mutant.name())));
-        return runChecks(outputDirectory.resolve(mutant.name()));
+        return runChecks(outputDirectory.resolve(mutant.name()), List.of(mutant));
       })).toList();
       if (control.get().hasFailure()) {
         outcomes.forEach(outcome -> outcome.cancel(true));
@@ -99,8 +102,12 @@ final class MutantCommand implements Callable<Integer> {
     return caught;
   }
 
-  private Outcome runChecks(Path directory) throws IOException, InterruptedException {
+  private Outcome runChecks(Path directory, List<Mutant> mutants) throws IOException, InterruptedException {
     Files.createDirectories(directory);
+    if (namedOnly) {
+      return new Outcome(runProcess(directory, ScenarioLauncher.class,
+          mutants.stream().map(Mutant::detectingTest).toArray(String[]::new)), List.of());
+    }
     return new Outcome(runProcess(directory, ScenarioLauncher.class),
         runProcess(directory, CampaignCommand.class, "--seeds", seeds, "--threads", "1", "--max-failures", "1"));
   }

@@ -1,8 +1,12 @@
 package io.tidemark.simulation.mutant;
 
 import java.util.List;
+import java.util.Optional;
+import org.junit.platform.engine.FilterResult;
+import org.junit.platform.engine.TestSource;
 import org.junit.platform.engine.discovery.DiscoverySelectors;
 import org.junit.platform.engine.support.descriptor.MethodSource;
+import org.junit.platform.launcher.PostDiscoveryFilter;
 import org.junit.platform.launcher.core.LauncherDiscoveryRequestBuilder;
 import org.junit.platform.launcher.core.LauncherFactory;
 import org.junit.platform.launcher.listeners.SummaryGeneratingListener;
@@ -28,20 +32,29 @@ final class ScenarioLauncher {
         .orElse(SCENARIO_PACKAGE + suffix));
   }
 
-  /** Exits with 0 if all tests pass, 1 if any fails, and 2 if none was found. */
-  static void main() {
+  /**
+   * Runs the tests that {@code testNames} give as Class.method, or all if it is empty. Exits with 0 if all pass, 1 if
+   * any fails, and 2 if none was found.
+   */
+  static void main(String[] testNames) {
     SummaryGeneratingListener listener = new SummaryGeneratingListener();
     LauncherFactory.create().execute(LauncherDiscoveryRequestBuilder.request()
         .selectors(DiscoverySelectors.selectPackage(SCENARIO_PACKAGE))
         .selectors(OTHER_SCENARIO_CLASSES.stream().map(DiscoverySelectors::selectClass).toList())
+        .filters((PostDiscoveryFilter) test -> FilterResult.includedIf(
+            testNames.length == 0 || findTestName(test.getSource()).stream().allMatch(List.of(testNames)::contains)))
         .build(), listener);
     TestExecutionSummary summary = listener.getSummary();
     for (TestExecutionSummary.Failure failure : summary.getFailures()) {
-      String name = failure.getTestIdentifier().getSource().orElse(null) instanceof MethodSource method
-          ? method.getJavaClass().getSimpleName() + "." + method.getMethodName()
-          : failure.getTestIdentifier().getDisplayName();
+      String name =
+          findTestName(failure.getTestIdentifier().getSource()).orElse(failure.getTestIdentifier().getDisplayName());
       System.out.println("FAILED " + name + " " + failure.getException().toString().replaceAll("\\s+", " "));
     }
     System.exit(summary.getTestsStartedCount() == 0 ? 2 : Math.min(1, summary.getFailures().size()));
+  }
+
+  private static Optional<String> findTestName(Optional<TestSource> source) {
+    return source.filter(MethodSource.class::isInstance).map(MethodSource.class::cast)
+        .map(method -> method.getJavaClass().getSimpleName() + "." + method.getMethodName());
   }
 }
