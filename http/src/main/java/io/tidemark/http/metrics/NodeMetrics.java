@@ -116,6 +116,8 @@ final class NodeMetrics {
     sink.accept(createCounter("tidemark_replica_events", "The changes of role and history that the node's log reports.",
         Arrays.stream(ReplicaEvent.values()).collect(
             Collectors.toMap(event -> Labels.of("event", JsonObject.formatEnum(event)), meters::getEventCount))));
+    sink.accept(createCounter("tidemark_relayed_bytes", "The entries that reached this node through another follower.",
+        Map.of(Labels.EMPTY, meters.getRelayedBytes())));
     sink.accept(createCounter("tidemark_kafka_refusals", "The refusals that a Kafka client may not report.",
         Arrays.stream(KafkaRefusal.values()).collect(
             Collectors.toMap(kind -> Labels.of("kind", JsonObject.formatEnum(kind)), meters::getKafkaRefusalCount))));

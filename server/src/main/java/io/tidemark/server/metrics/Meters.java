@@ -5,6 +5,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import java.util.Arrays;
+import java.util.concurrent.atomic.LongAdder;
 
 /**
  * The counters of the replicas on one event loop. Only that loop writes or reads them, so an update is a plain
@@ -16,6 +17,7 @@ public final class Meters {
   private final long[] eventCounts = new long[ReplicaEvent.values().length];
   private final long[] refusalCounts = new long[ErrorCode.values().length];
   private final long[] kafkaRefusalCounts = new long[KafkaRefusal.values().length];
+  private final LongAdder relayedBytes = new LongAdder();
 
   /** Returns the times from a replica's request for a flush to its completion. */
   public LatencyHistogram getFlushLatency() {
@@ -44,6 +46,15 @@ public final class Meters {
     kafkaRefusalCounts[kind.ordinal()]++;
   }
 
+  /** Records entries that another follower forwarded to a replica. Any thread may call this. */
+  public void countRelayedBytes(long sizeBytes) {
+    relayedBytes.add(sizeBytes);
+  }
+
+  public long getRelayedBytes() {
+    return relayedBytes.sum();
+  }
+
   public long getKafkaRefusalCount(KafkaRefusal kind) {
     return kafkaRefusalCounts[kind.ordinal()];
   }
@@ -60,6 +71,7 @@ public final class Meters {
   public void addAll(Meters other) {
     flushLatency.addAll(other.flushLatency);
     commitLatency.addAll(other.commitLatency);
+    relayedBytes.add(other.getRelayedBytes());
     Arrays.setAll(eventCounts, index -> eventCounts[index] + other.eventCounts[index]);
     Arrays.setAll(kafkaRefusalCounts, index -> kafkaRefusalCounts[index] + other.kafkaRefusalCounts[index]);
     Arrays.setAll(refusalCounts, index -> refusalCounts[index] + other.refusalCounts[index]);

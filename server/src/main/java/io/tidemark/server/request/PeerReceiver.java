@@ -63,7 +63,10 @@ final class PeerReceiver implements ConnectionListener {
         forwardToTargets(relay, payload);
         submitToReplica(connection, hello.senderId(), relay.message(), payload);
       }
-      case PeerMessage.Relayed relayed -> submitToReplica(connection, relayed.originId(), relayed.message(), payload);
+      case PeerMessage.Relayed relayed -> {
+        replicas.getLoopContext(relayed.message().logId()).meters().countRelayedBytes(payload.readableBytes());
+        submitToReplica(connection, relayed.originId(), relayed.message(), payload);
+      }
       case PeerMessage.NodeHeartbeat heartbeat -> submitToMonitor(connection, heartbeat);
       default ->
           throw new MalformedDataException("node " + hello.senderId() + " sent " + message.getClass().getSimpleName());
