@@ -88,6 +88,12 @@ public final class FaultInjector {
         direction);
   }
 
+  /** Limits what one node sends to another. A {@code bytesPerSecond} of 0 removes the limit. */
+  public void limitLink(int sourceId, int destinationId, long bytesPerSecond) {
+    Objects.requireNonNull(proxies, "the cluster was started without partitions").limitLink(sourceId, destinationId,
+        bytesPerSecond);
+  }
+
   /** Blocks the flushes of the node's current process, if it has one. */
   public Stall stallFlushes(int nodeId) throws IOException {
     return Objects.requireNonNull(shim, "the cluster was started without flush stalls").stallFlushes(nodeId,

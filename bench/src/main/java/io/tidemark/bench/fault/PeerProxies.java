@@ -61,6 +61,10 @@ final class PeerProxies implements AutoCloseable {
     return () -> blocked.forEach(ProxyLink.Gate::unblock);
   }
 
+  void limitLink(int sourceId, int destinationId, long bytesPerSecond) {
+    getGate(sourceId, destinationId).setRate(bytesPerSecond);
+  }
+
   @Override
   public void close() throws IOException {
     for (ProxyLink link : links.values()) {

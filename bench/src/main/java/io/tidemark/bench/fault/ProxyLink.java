@@ -6,9 +6,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +22,8 @@ import org.slf4j.LoggerFactory;
 final class ProxyLink implements AutoCloseable {
   private static final Logger LOGGER = LoggerFactory.getLogger(ProxyLink.class);
   private static final int BUFFER_BYTES = 256 << 10;
+  /** The connections of a limited link alternate after this many bytes. */
+  private static final int LIMITED_READ_BYTES = 8 << 10;
 
   private final ServerSocket listener;
   private final Supplier<Address> target;
@@ -30,6 +34,28 @@ final class ProxyLink implements AutoCloseable {
   /** One direction of the traffic between two nodes. It is open while no partition blocks it. */
   static final class Gate {
     private int blockCount;
+    /** 0 for no limit. */
+    private long bytesPerSecond;
+    private long idleAtNanos = System.nanoTime();
+
+    synchronized void setRate(long newBytesPerSecond) {
+      bytesPerSecond = newBytesPerSecond;
+    }
+
+    synchronized int getMaxReadBytes() {
+      return bytesPerSecond == 0 ? BUFFER_BYTES : LIMITED_READ_BYTES;
+    }
+
+    /** Returns how long it takes to transmit the bytes of earlier calls and then {@code sizeBytes}. */
+    synchronized Duration reserveTransmission(int sizeBytes) {
+      if (bytesPerSecond == 0) {
+        return Duration.ZERO;
+      }
+      long nowNanos = System.nanoTime();
+      long delayNanos = Math.max(0, idleAtNanos - nowNanos) + TimeUnit.SECONDS.toNanos(sizeBytes) / bytesPerSecond;
+      idleAtNanos = nowNanos + delayNanos;
+      return Duration.ofNanos(delayNanos);
+    }
 
     synchronized void block() {
       blockCount++;
@@ -101,7 +127,11 @@ final class ProxyLink implements AutoCloseable {
     try (to) {
       try {
         to.setTcpNoDelay(true);
-        for (int count; (count = from.getInputStream().read(buffer)) >= 0;) {
+        for (int count; (count = from.getInputStream().read(buffer, 0, gate.getMaxReadBytes())) >= 0;) {
+          Duration delay = gate.reserveTransmission(count);
+          if (delay.isPositive()) {
+            Thread.sleep(delay);
+          }
           gate.waitUntilOpen();
           to.getOutputStream().write(buffer, 0, count);
         }

@@ -2,6 +2,7 @@ package io.tidemark.faulttests.run;
 
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.LocalNode;
+import io.tidemark.bench.cluster.LocalProcess;
 import io.tidemark.bench.cluster.NodeStatus;
 import io.tidemark.bench.fault.FaultInjector;
 import io.tidemark.bench.workload.Fault;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -27,6 +29,7 @@ final class FaultActions {
   private final FaultInjector injector;
   private final Recording recording;
   private final Consumer<String> progress;
+  private final Set<String> persistentProcessNames;
 
   /** An operation on files or processes. */
   interface Action {
@@ -37,7 +40,10 @@ final class FaultActions {
     void run(int nodeId) throws IOException;
   }
 
-  FaultActions(LocalCluster cluster, FaultInjector injector, Recording recording, Consumer<String> progress) {
+  /** A kill only pauses the processes in {@code persistentProcessNames}, so that no restart hides their leaks. */
+  FaultActions(LocalCluster cluster, FaultInjector injector, Recording recording, Consumer<String> progress,
+      Set<String> persistentProcessNames) {
+    this.persistentProcessNames = persistentProcessNames;
     this.cluster = cluster;
     this.injector = injector;
     this.recording = recording;
@@ -53,13 +59,41 @@ final class FaultActions {
 
   void killNodesWithoutRestart(String description, List<Integer> nodeIds, Action duringFault)
       throws IOException, InterruptedException {
-    runInParallel(nodeIds, injector::killNode);
+    runInParallel(nodeIds.stream().filter(this::canKill).toList(), injector::killNode);
+    List<Integer> pausedNodeIds = nodeIds.stream().filter(nodeId -> !canKill(nodeId)).toList();
+    if (!pausedNodeIds.isEmpty()) {
+      runInParallel(pausedNodeIds, injector::pauseNode);
+      Thread.sleep(SETTLE_TIME);
+    }
     recordFault(description + " " + nodeIds, leavesNoMajority(nodeIds), duringFault);
   }
 
   /** Starts those of the nodes that do not run. */
   void restartNodes(List<Integer> nodeIds) throws IOException, InterruptedException {
+    runInParallel(listRunningNodes(nodeIds).stream().filter(nodeId -> !canKill(nodeId)).toList(), injector::resumeNode);
     runInParallel(nodeIds, injector::restartNode);
+  }
+
+  boolean canKill(LocalProcess process) {
+    return !persistentProcessNames.contains(process.getName());
+  }
+
+  boolean canKill(int nodeId) {
+    return canKill(cluster.getNode(nodeId));
+  }
+
+  /**
+   * Limits the link from each node to the node {@code idDistance} ids after it, so that every leader has a slow
+   * follower, and removes all other limits.
+   */
+  void limitLinks(int idDistance, long bytesPerSecond) {
+    int nodeCount = cluster.getNodes().size();
+    for (int sourceId = 1; sourceId <= nodeCount; sourceId++) {
+      for (int distance = 1; distance < nodeCount; distance++) {
+        injector.limitLink(sourceId, (sourceId - 1 + distance) % nodeCount + 1,
+            distance == idDistance ? bytesPerSecond : 0);
+      }
+    }
   }
 
   void pauseNodes(List<Integer> nodeIds, Action duringFault) throws IOException, InterruptedException {

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -63,12 +64,13 @@ record LocalRun(Path outputDirectory, ClusterOptions options, int logCount, long
 
   private void runWorkload(TemporaryCluster cluster, PowerLossDisks disks, Workload workload, Recording recording,
       Map<String, Worker> extraWorkers) throws IOException, InterruptedException {
-    FaultActions actions = new FaultActions(cluster.getCluster(), cluster.getFaults(), recording, progress);
+    FaultActions actions = new FaultActions(cluster.getCluster(), cluster.getFaults(), recording, progress, Set.of());
     recording.startLoad(workload, extraWorkers, true);
     Thread.sleep(WARM_UP);
     try (ClusterMonitor monitor = new ClusterMonitor(workload, recording.getLogNames(), options.nodeCount());
         ProxyFaults _ = new ProxyFaults(cluster.getCluster().getProxies(), actions, seed)) {
-      new RandomFaults(cluster, actions, disks, monitor).injectFaults(kinds, seed, duration);
+      new RandomFaults(cluster.getCluster(), actions, new DiskFaults(cluster.getCluster(), cluster.getFaults(), disks),
+          disks, monitor).injectFaults(kinds, seed, duration);
     } catch (IOException e) {
       actions.recordDefect("the fault schedule stopped: " + e.getMessage());
     } finally {

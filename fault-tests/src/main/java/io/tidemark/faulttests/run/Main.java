@@ -112,6 +112,28 @@ public final class Main {
     return passed ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
   }
 
+  @Command(name = "soak", description = "Runs rounds of load and faults on one cluster, checks their histories, and "
+      + "fails if its memory, descriptors, threads or disk use grow. Start it with run-soak.")
+  int runSoak(
+      @Option(names = "--duration", defaultValue = "1h", converter = Converters.TimeoutConverter.class,
+          description = "How long new rounds start. There are at least six.") Duration duration,
+      @Option(names = "--seed", defaultValue = "1", description = "The seed of the workload and the faults.") long seed,
+      @Option(names = "--output-directory", paramLabel = "DIRECTORY", description = "Where the nodes run, and the "
+          + "samples and their logs stay. By default a new one under /var/tmp.") @Nullable Path directory,
+      @Option(names = "--base-port", paramLabel = "PORT",
+          description = "The first of 24 ports. By default free ones.") @Nullable Integer basePort)
+      throws IOException, InterruptedException {
+    SoakRun run = new SoakRun(resolveOutputDirectory(directory), seed, System.out::println);
+    return run.runRounds(basePort != null ? basePort : TemporaryCluster.findFreeBasePort(SoakRun.PROCESS_COUNT),
+        duration) ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+  }
+
+  private static Path resolveOutputDirectory(@Nullable Path directory) throws IOException {
+    return directory != null
+        ? directory
+        : Files.createTempDirectory(TemporaryCluster.getDefaultParentDirectory(), "tidemark-faults-");
+  }
+
   @Command(name = "local", description = "Starts a cluster, records histories under seeded faults, and checks them.")
   int runLocal(@Mixin LoadOptions load,
       @Option(names = "--output-directory", paramLabel = "DIRECTORY", description = "Where the nodes run, and the "
@@ -147,9 +169,7 @@ public final class Main {
     ClusterOptions options = new ClusterOptions(nodeCount, ClusterOptions.DEFAULTS.rackCount(),
         basePort != null ? basePort : TemporaryCluster.findFreeBasePort(nodeCount + readProxyCount),
         settings != null ? settings : Map.of(), tls, readProxyCount);
-    LocalRun run = new LocalRun(directory != null
-        ? directory
-        : Files.createTempDirectory(TemporaryCluster.getDefaultParentDirectory(), "tidemark-faults-"), options,
+    LocalRun run = new LocalRun(resolveOutputDirectory(directory), options,
         load.getLogCount(), load.seed, load.duration, load.getRecordsPerSecond(), kinds, System.out::println);
     System.out.println("recording " + run.getHistoryFile());
     run.recordHistory();

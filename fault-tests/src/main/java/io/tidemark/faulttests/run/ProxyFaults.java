@@ -51,7 +51,7 @@ final class ProxyFaults implements AutoCloseable {
       throw new IOException(proxy.getName() + " has exited: " + Files.readString(proxy.getLogFile()));
     }
     FaultActions.Action sleep = () -> Thread.sleep(random.nextInt(MAX_FAULT_MILLIS));
-    if (random.nextBoolean()) {
+    if (random.nextBoolean() && actions.canKill(proxy)) {
       proxy.kill();
       actions.recordFault("kill " + proxy.getName(), false, sleep);
       proxy.start(Duration.ofMinutes(2));

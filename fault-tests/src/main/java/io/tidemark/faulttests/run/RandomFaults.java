@@ -2,7 +2,6 @@ package io.tidemark.faulttests.run;
 
 import io.tidemark.bench.cluster.LocalCluster;
 import io.tidemark.bench.cluster.NodeStatus;
-import io.tidemark.bench.fault.TemporaryCluster;
 import io.tidemark.bench.workload.Fault;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,10 +36,10 @@ final class RandomFaults {
   private final MembershipChanges changes;
   private final List<NodeStatus> nodes;
 
-  RandomFaults(TemporaryCluster temporaryCluster, FaultActions actions, PowerLossDisks disks, ClusterMonitor monitor)
-      throws IOException {
-    cluster = temporaryCluster.getCluster();
-    diskFaults = new DiskFaults(cluster, temporaryCluster.getFaults(), disks);
+  RandomFaults(LocalCluster cluster, FaultActions actions, DiskFaults diskFaults, PowerLossDisks disks,
+      ClusterMonitor monitor) throws IOException {
+    this.cluster = cluster;
+    this.diskFaults = diskFaults;
     nodes = cluster.getStatus();
     changes = new MembershipChanges(monitor, actions, nodes);
     this.actions = actions;
@@ -168,7 +167,8 @@ final class RandomFaults {
 
   private void damageDisks(FaultKind kind, List<Integer> candidates, SplittableRandom random, FaultActions.Action sleep)
       throws IOException, InterruptedException {
-    List<Integer> nodeIds = diskFaults.selectNodes(kind, candidates, 1 + random.nextInt(2));
+    List<Integer> nodeIds =
+        diskFaults.selectNodes(kind, candidates.stream().filter(actions::canKill).toList(), 1 + random.nextInt(2));
     actions.killNodes("kill", nodeIds, () -> {
       for (int nodeId : nodeIds) {
         String positions = String.join(" ", diskFaults.damageDisk(kind, nodeId, random));

@@ -8,18 +8,35 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Records the workload on several logs at once, each in its own history. The histories share one clock. */
 final class Recording implements Closeable {
   private final List<HistoryWriter> histories = new ArrayList<>();
   private final List<Recorder> recorders = new ArrayList<>();
   private final List<String> logNames = new ArrayList<>();
+  private final List<Recording> nestedRecordings = new CopyOnWriteArrayList<>();
+  private final @Nullable Recording parent;
 
   Recording(Path firstFile, int logCount) throws IOException {
-    for (Path file : listFiles(firstFile, logCount)) {
-      histories.add(histories.isEmpty() ? new HistoryWriter(file) : getClock().createSibling(file));
+    this(firstFile, logCount, null);
+  }
+
+  private Recording(Path firstFile, int logCount, @Nullable Recording parent) throws IOException {
+    this.parent = parent;
+    histories.add(parent == null ? new HistoryWriter(firstFile) : parent.getClock().createSibling(firstFile));
+    for (Path file : listFiles(firstFile, logCount).subList(1, logCount)) {
+      histories.add(getClock().createSibling(file));
     }
+  }
+
+  /** Returns a recording of further logs, which has the clock and the faults of this one until it is closed. */
+  Recording openNestedRecording(Path firstFile, int logCount) throws IOException {
+    Recording nested = new Recording(firstFile, logCount, this);
+    nestedRecordings.add(nested);
+    return nested;
   }
 
   /** Returns {@code firstFile}, and then its name with the suffixes .1, .2 and so on. */
@@ -55,10 +72,12 @@ final class Recording implements Closeable {
   /** Writes an event that concerns the whole cluster to every history. */
   void writeEvent(Event event) {
     histories.forEach(history -> history.writeEvent(event));
+    nestedRecordings.forEach(nested -> nested.writeEvent(event));
   }
 
   void setMajorityDown(boolean majorityDown) {
     recorders.forEach(recorder -> recorder.setMajorityDown(majorityDown));
+    nestedRecordings.forEach(nested -> nested.setMajorityDown(majorityDown));
   }
 
   void finishHistories() throws InterruptedException {
@@ -70,6 +89,9 @@ final class Recording implements Closeable {
 
   @Override
   public void close() throws IOException {
+    if (parent != null) {
+      parent.nestedRecordings.remove(this);
+    }
     for (HistoryWriter history : histories) {
       history.close();
     }
