@@ -238,6 +238,8 @@ class MembershipTest extends MoveScenario {
     producer.appendRecord();
 
     restored.losePower();
+    // The marker would show the rollback, which prevents the election by itself.
+    restored.getMarkerStore().eraseMarker();
     restored.restoreDisk(oldDisk);
     filter.isolateGroups(List.of(founders));
     startNode(restored);
