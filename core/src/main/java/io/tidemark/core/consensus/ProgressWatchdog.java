@@ -89,7 +89,7 @@ final class ProgressWatchdog {
     long commitIndex = log.getWatermarks().getCommit().getIndex();
     return log.getWatermarks().getVisible().getIndex() == commitIndex && replicators.entrySet().stream()
         .filter(follower -> isVoter(follower.getKey())).map(Map.Entry::getValue)
-        .allMatch(voter -> voter.isActive() && voter.getStatus().responsive() && voter.hasReceived(commitIndex + 1));
+        .allMatch(voter -> voter.isActive() && voter.getStatus().responsive() && voter.hasReceived(getNextCommitIndex()));
   }
 
   /**
@@ -97,11 +97,15 @@ final class ProgressWatchdog {
    * connection overtake entries, so the voter must say so once it has seen a round from after the stall began.
    */
   private boolean isEntryInTransit(Map<Integer, Replicator> replicators) {
-    long commitIndex = log.getWatermarks().getCommit().getIndex();
     return replicators.entrySet().stream().filter(follower -> isVoter(follower.getKey())).map(Map.Entry::getValue)
-        .anyMatch(voter -> voter.isActive() && !voter.hasReceived(commitIndex + 1)
+        .anyMatch(voter -> voter.isActive() && !voter.hasReceived(getNextCommitIndex())
             && (voter.getReadRound() <= stallRound || voter.isReceivingFrame())
             && voter.hasReportedWithin(timeouts.getTransitTimeoutNanos()));
+  }
+
+  /** Returns the lowest index to which the commit point can move. Entries of earlier terms commit only indirectly. */
+  private long getNextCommitIndex() {
+    return Math.max(log.getWatermarks().getCommit().getIndex() + 1, log.getTerms().getLastTermStartIndex());
   }
 
   private boolean isVoter(int nodeId) {

@@ -82,6 +82,27 @@ class SlowReadTest extends Scenario {
     assertThat(reader.subscribeCount).isEqualTo(2);
   }
 
+  @Test
+  void replacesNewLeaderThatCannotReadTheEntriesThatEveryFollowerLacks() {
+    producer.appendRecord();
+    cluster.awaitConvergence(logId);
+    filter.isolateNodes(nodeA);
+    producer.startAppend(100);
+    runUntil("the flush of the entry", () -> getStatus(nodeA).durableOffset() == 2);
+    filter.allowCampaignsOnlyBy(nodeA);
+    // Without its witness, the replica's commit point is below entries that every follower has.
+    nodeA.losePower();
+    startNode(nodeA);
+    nodeA.stallReads();
+    filter.removePartition();
+    electLeader(nodeA);
+    filter.removeAllRules();
+
+    producer.appendRecord();
+
+    assertThat(isLeader(nodeA)).isFalse();
+  }
+
   /** Appends records, and runs until they have left the replicas' memory. */
   private void writeRecordsToDiskOnly() {
     producer.appendSegments(8);
