@@ -36,6 +36,18 @@ public interface FailureDetector {
    */
   void probeLinks(List<Integer> voterIds, Consumer<Map<Integer, Long>> onDone);
 
+  /**
+   * Calls back with the time for which this node has waited for processors during a CPU probe, and if it is starved also
+   * with that of each other voter that answers and is not drained.
+   */
+  void probeCpus(List<Integer> voterIds, Consumer<Map<Integer, Long>> onDone);
+
+  /**
+   * Makes this node report at least the result of its last {@link #probeCpus} to other leaders for some minutes. A load
+   * that starves whichever node leads then does not return to it.
+   */
+  void retainCpuProbe();
+
   /** Tells the followers' nodes that this replica leads {@code term}, and sends no more heartbeats. */
   void announceSleep(long term, Set<Integer> followerIds);
 

@@ -18,25 +18,25 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 /** Collects the input of the {@link LeadershipPolicy} while the replica leads, and carries out its decisions. */
 public final class LeadershipController {
-  /** After this time without a transfer for slow links, the next one has the shortest backoff again. */
+  /** After this time without a transfer as a slow leader, the next one has the shortest backoff again. */
   private static final long BACKOFF_RESET_NANOS = Duration.ofMinutes(30).toNanos();
 
   private final ConsensusContext context;
   private final ReplicaHost host;
   private final RaftReplica raft;
-  /** The term to which {@code slowLinks}, {@code unreachableReports} and {@code removalNanos} belong. */
+  /** The term to which {@code slowLeaderDetector}, {@code unreachableReports} and {@code removalNanos} belong. */
   private long term;
-  private SlowLinkDetector slowLinks;
+  private SlowLeaderDetector slowLeaderDetector;
   private UnreachableReports unreachableReports = new UnreachableReports();
   private @Nullable Long removalNanos;
-  private int slowLinkTransferCount;
-  private long slowLinkTransferNanos;
+  private int slowLeaderTransferCount;
+  private long slowLeaderTransferNanos;
 
   LeadershipController(ConsensusContext context, RaftReplica raft) {
     this.context = context;
     this.raft = raft;
     host = context.host();
-    slowLinks = new SlowLinkDetector(context);
+    slowLeaderDetector = new SlowLeaderDetector(context);
   }
 
   /**
@@ -71,11 +71,11 @@ public final class LeadershipController {
   void checkLeader(Leader leader) {
     if (term != raft.getTerm()) {
       term = raft.getTerm();
-      slowLinks = new SlowLinkDetector(context);
+      slowLeaderDetector = new SlowLeaderDetector(context);
       unreachableReports = new UnreachableReports();
       removalNanos = null;
     }
-    slowLinks.timeCommits();
+    slowLeaderDetector.timeCommits();
     Map<LeadershipReason, Long> durationsByReason = new TreeMap<>();
     if (leader.isBlocked()) {
       durationsByReason.put(LeadershipReason.NO_PROGRESS, 0L);
@@ -87,8 +87,11 @@ public final class LeadershipController {
       removalNanos = Objects.requireNonNullElse(removalNanos, host.getNanoTime());
       durationsByReason.put(LeadershipReason.REMOVED, host.getNanoTime() - removalNanos);
     }
-    if (!slowLinks.getFasterIds().isEmpty()) {
-      durationsByReason.put(LeadershipReason.SLOW_LINKS, slowLinks.getDurationNanos());
+    if (!slowLeaderDetector.getLinkProbes().getBetterIds().isEmpty()) {
+      durationsByReason.put(LeadershipReason.SLOW_LINKS, slowLeaderDetector.getLinkProbes().getDurationNanos());
+    }
+    if (!slowLeaderDetector.getCpuProbes().getBetterIds().isEmpty()) {
+      durationsByReason.put(LeadershipReason.STARVED, slowLeaderDetector.getCpuProbes().getDurationNanos());
     }
     if (!durationsByReason.isEmpty()) {
       applyPolicy(durationsByReason, 0, _ -> true);
@@ -101,20 +104,23 @@ public final class LeadershipController {
     if (leader == null) {
       return false;
     }
-    if (host.getNanoTime() - slowLinkTransferNanos > BACKOFF_RESET_NANOS) {
-      slowLinkTransferCount = 0;
+    if (host.getNanoTime() - slowLeaderTransferNanos > BACKOFF_RESET_NANOS) {
+      slowLeaderTransferCount = 0;
     }
     LeadershipTransfer transfer = leader.getTransfer();
     List<Candidate> candidates = leader.listUsableVoters().stream()
         .map(voter -> describeCandidate(voter, transfer, isHealthy.test(voter.nodeId()))).toList();
     LeadershipDecision decision = context.getPolicy().decideLeadership(new LeadershipInput(durationsByReason,
-        requestedId, candidates, transfer.getPhase(), transfer.getNanosSinceFailure(), slowLinkTransferCount));
+        requestedId, candidates, transfer.getPhase(), transfer.getNanosSinceFailure(), slowLeaderTransferCount));
     if (decision instanceof LeadershipDecision.StepDown(LeadershipReason reason)) {
       raft.stepDown(reason.getDescription());
     } else if (decision instanceof LeadershipDecision.Transfer(int nodeId, LeadershipReason reason)) {
-      if (reason == LeadershipReason.SLOW_LINKS) {
-        slowLinkTransferCount++;
-        slowLinkTransferNanos = host.getNanoTime();
+      if (reason.isSlowLeader()) {
+        slowLeaderTransferCount++;
+        slowLeaderTransferNanos = host.getNanoTime();
+      }
+      if (reason == LeadershipReason.STARVED) {
+        host.getFailureDetector().retainCpuProbe();
       }
       transfer.startTransfer(nodeId, reason);
       return true;
@@ -129,7 +135,8 @@ public final class LeadershipController {
       case CATCHING_UP -> transfer.isCatchingUp(nodeId);
       case DRAINED -> host.getFailureDetector().isDrained(nodeId);
       case DEGRADED -> voter.diskHung() || !isHealthy;
-      case FASTER -> slowLinks.getFasterIds().contains(nodeId);
+      case FASTER -> slowLeaderDetector.getLinkProbes().getBetterIds().contains(nodeId);
+      case UNSTARVED -> slowLeaderDetector.getCpuProbes().getBetterIds().contains(nodeId);
       case REACHED_BY_CLIENTS -> unreachableReports.hasReportOf(nodeId);
     }).collect(Collectors.toSet());
     return new Candidate(nodeId, flags, transfer.getFailedTransferCount(nodeId),

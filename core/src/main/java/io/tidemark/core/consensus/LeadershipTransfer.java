@@ -84,8 +84,8 @@ public final class LeadershipTransfer {
     // A repeated request must not extend the time for which appends wait.
     if (nodeId != targetId) {
       targetId = nodeId;
-      // Slow links can need longer than any timeout for the uncommitted entries. Their clients send them again.
-      forced = reason == LeadershipReason.SLOW_LINKS;
+      // A slow leader can need longer than any timeout for the uncommitted entries. Their clients send them again.
+      forced = reason.isSlowLeader();
       restartTimeout();
       host.reportEvent(ReplicaEvent.TRANSFER_STARTED, "to node " + nodeId + ": " + reason.getDescription());
       enterPhase(LeadershipInput.TransferPhase.WAITING_FOR_TARGET);

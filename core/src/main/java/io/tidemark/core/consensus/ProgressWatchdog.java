@@ -89,7 +89,8 @@ final class ProgressWatchdog {
     long commitIndex = log.getWatermarks().getCommit().getIndex();
     return log.getWatermarks().getVisible().getIndex() == commitIndex && replicators.entrySet().stream()
         .filter(follower -> isVoter(follower.getKey())).map(Map.Entry::getValue)
-        .allMatch(voter -> voter.isActive() && voter.getStatus().responsive() && voter.hasReceived(getNextCommitIndex()));
+        .allMatch(
+            voter -> voter.isActive() && voter.getStatus().responsive() && voter.hasReceived(getNextCommitIndex()));
   }
 
   /**

@@ -20,6 +20,8 @@ public record Candidate(int nodeId, Set<Flag> flags, int failedTransferCount, lo
     DEGRADED,
     /** Link probes show that it would commit much sooner than the leader. */
     FASTER,
+    /** CPU probes show that it waits much less for processors than the leader. */
+    UNSTARVED,
     /** It reports clients that cannot reach the leader. */
     REACHED_BY_CLIENTS
   }

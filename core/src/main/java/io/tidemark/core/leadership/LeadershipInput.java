@@ -9,10 +9,10 @@ import java.util.Map;
  * @param requestedId the only acceptable successor for an operator's or the balancer's request, or 0 for any
  * @param candidates the other voters that are active and responsive
  * @param nanosSinceFailure the time since a transfer of this term last timed out, or {@link Long#MAX_VALUE}
- * @param slowLinkTransferCount this replica's recent transfers for {@link LeadershipReason#SLOW_LINKS}, in any term
+ * @param slowLeaderTransferCount this replica's recent transfers as a slow leader, in any term
  */
 public record LeadershipInput(Map<LeadershipReason, Long> durationsByReason, int requestedId,
-    List<Candidate> candidates, TransferPhase transferPhase, long nanosSinceFailure, int slowLinkTransferCount) {
+    List<Candidate> candidates, TransferPhase transferPhase, long nanosSinceFailure, int slowLeaderTransferCount) {
   /** The progress of the current transfer. */
   public enum TransferPhase {
     NONE, WAITING_FOR_TARGET, CAMPAIGN_REQUESTED

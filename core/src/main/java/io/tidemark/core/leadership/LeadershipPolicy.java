@@ -22,6 +22,13 @@ public record LeadershipPolicy(long logId, long minBackoffNanos) {
   /** The payload of a link probe. A link with little bandwidth need not delay an empty message. */
   public static final int LINK_PROBE_BYTES = 128 << 10;
 
+  /** The duration of a CPU probe, which spans several periods of a container's quota. */
+  public static final long CPU_PROBE_NANOS = Duration.ofMillis(400).toNanos();
+
+  /** A node that waits for processors for a fifth of the time has lost more than a leader's usual reserve. */
+  private static final long MIN_STARVED_NANOS = CPU_PROBE_NANOS / 5;
+  /** CPU probes that differ by less count as equal. */
+  private static final long CPU_PROBE_TOLERANCE_NANOS = CPU_PROBE_NANOS / 8;
   private static final long MIN_SLOW_LINK_PROBE_NANOS = Duration.ofMillis(50).toNanos();
   private static final int MIN_SLOWDOWN_FACTOR = 4;
   private static final long MIN_UNREACHABLE_NANOS = Duration.ofSeconds(2).toNanos();
@@ -81,6 +88,18 @@ public record LeadershipPolicy(long logId, long minBackoffNanos) {
             && LINK_PROBE_BYTES >= MIN_SLOWDOWN_FACTOR * nanos * committedBytesPerNano);
   }
 
+  /** Returns whether the delay that a leader's CPU probe has measured is a reason to probe the other voters. */
+  public static boolean isStarved(long delayNanos) {
+    return delayNanos >= MIN_STARVED_NANOS;
+  }
+
+  /** Returns the nodes with the least delay in their CPU probes, if that is at most half of a starved leader's. */
+  public static Set<Integer> findUnstarvedNodes(Map<Integer, Long> delaysByNodeId, long leaderNanos) {
+    long lowestNanos = delaysByNodeId.values().stream().min(Long::compare).orElse(0L);
+    return selectNodes(delaysByNodeId, nanos -> isStarved(leaderNanos) && 2 * nanos <= leaderNanos
+        && nanos <= lowestNanos + CPU_PROBE_TOLERANCE_NANOS);
+  }
+
   private static Set<Integer> selectNodes(Map<Integer, Long> durationsByNodeId, LongPredicate condition) {
     return durationsByNodeId.entrySet().stream().filter(entry -> condition.test(entry.getValue()))
         .map(Map.Entry::getKey).collect(Collectors.toSet());
@@ -98,6 +117,8 @@ public record LeadershipPolicy(long logId, long minBackoffNanos) {
       case DRAINED -> isServing;
       case BALANCING -> isServing && isRequested && !candidate.hasFlag(Candidate.Flag.DEGRADED);
       case SLOW_LINKS -> isServing && candidate.hasFlag(Candidate.Flag.FASTER);
+      case STARVED -> isServing && candidate.hasFlag(Candidate.Flag.UNSTARVED)
+          && !candidate.hasFlag(Candidate.Flag.DEGRADED);
       case UNREACHABLE -> isServing && candidate.hasFlag(Candidate.Flag.REACHED_BY_CLIENTS);
     };
   }
@@ -114,7 +135,9 @@ public record LeadershipPolicy(long logId, long minBackoffNanos) {
       case REMOVED -> isIdle && input.nanosSinceFailure() > durationNanos;
       case BALANCING, DRAINED, DISK_STALLED, NO_PROGRESS -> isPastBackoff;
       case UNREACHABLE -> isPastBackoff && durationNanos >= MIN_UNREACHABLE_NANOS;
-      case SLOW_LINKS -> isPastBackoff && durationNanos >= computeBackoffNanos(2 + 2 * input.slowLinkTransferCount());
+      case SLOW_LINKS -> isPastBackoff && durationNanos >= computeBackoffNanos(2 + 2 * input.slowLeaderTransferCount());
+      // A backlog grows by the second, and these probes are not disturbed by the log's own traffic.
+      case STARVED -> isPastBackoff && durationNanos >= computeBackoffNanos(2 * input.slowLeaderTransferCount());
     };
   }
 

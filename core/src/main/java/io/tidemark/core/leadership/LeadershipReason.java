@@ -18,6 +18,8 @@ public enum LeadershipReason {
   NO_PROGRESS("its appends make no progress; a disk may be hung"),
   /** Commits are slow, and probes show that another voter reaches a majority much sooner. */
   SLOW_LINKS("this node's links are much slower than its successor's"),
+  /** Commits are slow, and probes show that the leader waits for processors while another voter does not. */
+  STARVED("this node waits for processors much longer than its successor"),
   /** Clients reach only followers, and the log takes no records. */
   UNREACHABLE("clients reach the successor but not this node");
 
@@ -25,6 +27,11 @@ public enum LeadershipReason {
 
   LeadershipReason(String description) {
     this.description = description;
+  }
+
+  /** Returns whether probes after slow commits give this reason. */
+  public boolean isSlowLeader() {
+    return this == SLOW_LINKS || this == STARVED;
   }
 
   /** Returns the text for the operator's log. */

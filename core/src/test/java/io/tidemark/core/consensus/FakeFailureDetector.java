@@ -48,6 +48,12 @@ final class FakeFailureDetector implements FailureDetector {
   public void probeLinks(List<Integer> voterIds, Consumer<Map<Integer, Long>> onDone) {}
 
   @Override
+  public void probeCpus(List<Integer> voterIds, Consumer<Map<Integer, Long>> onDone) {}
+
+  @Override
+  public void retainCpuProbe() {}
+
+  @Override
   public void announceSleep(long term, Set<Integer> followerIds) {}
 
   @Override

@@ -20,13 +20,14 @@ class LeadershipPolicyTest {
   private LeadershipInput.TransferPhase phase = LeadershipInput.TransferPhase.NONE;
   private int requestedId;
   private long nanosSinceFailure = Long.MAX_VALUE;
-  private int slowLinkTransferCount;
+  private int slowLeaderTransferCount;
 
   @ParameterizedTest
   @CsvSource({"OPERATOR, DRAINED, true", "SHUTDOWN, DRAINED, true", "SHUTDOWN, CATCHING_UP, false",
       "REMOVED, CATCHING_UP, true", "DISK_STALLED, DRAINED, true", "DRAINED, DEGRADED, true", "DRAINED, DRAINED, false",
       "BALANCING, LAGGING, true", "BALANCING, DEGRADED, false", "BALANCING, DRAINED, false", "SLOW_LINKS, FASTER, true",
-      "SLOW_LINKS, LAGGING, false", "UNREACHABLE, REACHED_BY_CLIENTS, true", "UNREACHABLE, FASTER, false"})
+      "SLOW_LINKS, LAGGING, false", "UNREACHABLE, REACHED_BY_CLIENTS, true", "UNREACHABLE, FASTER, false",
+      "STARVED, UNSTARVED, true", "STARVED, FASTER, false"})
   void acceptsSuccessorAccordingToTheReason(LeadershipReason reason, Candidate.Flag flag, boolean isAccepted) {
     candidates = List.of(createCandidate(2, flag));
 
@@ -101,7 +102,7 @@ class LeadershipPolicyTest {
   @CsvSource({"0, 8", "1, 32", "3, 512", "99, 512"})
   void requiresLongerEvidenceAfterEachTransferForSlowLinks(int transferCount, long expectedSeconds) {
     candidates = List.of(createCandidate(2, Candidate.Flag.FASTER));
-    slowLinkTransferCount = transferCount;
+    slowLeaderTransferCount = transferCount;
 
     assertThat(decideAfter(LeadershipReason.SLOW_LINKS, expectedSeconds - 1)).isEqualTo(STAY);
     assertThat(decideAfter(LeadershipReason.SLOW_LINKS, expectedSeconds))
@@ -118,9 +119,31 @@ class LeadershipPolicyTest {
     assertThat(fasterIds.contains(2)).isEqualTo(isFaster);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 2", "1, 8", "2, 32"})
+  void requiresLongerEvidenceAfterEachTransferForStarvation(int transferCount, long expectedSeconds) {
+    candidates = List.of(createCandidate(2, Candidate.Flag.UNSTARVED));
+    slowLeaderTransferCount = transferCount;
+
+    assertThat(decideAfter(LeadershipReason.STARVED, expectedSeconds - 1)).isEqualTo(STAY);
+    assertThat(decideAfter(LeadershipReason.STARVED, expectedSeconds)).isInstanceOf(LeadershipDecision.Transfer.class);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"200, 20, 20, true", "200, 60, 20, true", "200, 90, 20, false", "200, 110, 110, false",
+      "70, 5, 5, false"})
+  void findsTheLeastStarvedNodesIfTheLeaderIsMuchWorse(long leaderMillis, long delayMillis, long otherMillis,
+      boolean isUnstarved) {
+    Set<Integer> unstarvedIds = LeadershipPolicy.findUnstarvedNodes(
+        Map.of(2, delayMillis * MILLISECOND_NANOS, 3, otherMillis * MILLISECOND_NANOS),
+        leaderMillis * MILLISECOND_NANOS);
+
+    assertThat(unstarvedIds.contains(2)).isEqualTo(isUnstarved);
+  }
+
   private LeadershipDecision decideAfter(LeadershipReason reason, long seconds) {
     return policy.decideLeadership(new LeadershipInput(Map.of(reason, seconds * SECOND_NANOS), requestedId, candidates,
-        phase, nanosSinceFailure, slowLinkTransferCount));
+        phase, nanosSinceFailure, slowLeaderTransferCount));
   }
 
   private static Candidate createCandidate(int nodeId, Candidate.Flag... flags) {

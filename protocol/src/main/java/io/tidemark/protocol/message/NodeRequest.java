@@ -18,10 +18,17 @@ public sealed interface NodeRequest extends Message {
 
   /**
    * Asks the node to send a ping with a large payload to each of {@code peerIds}. Answered with
-   * {@link StatusResponse.LinkProbe} once {@code requiredCount} of them have replied. Needs format 3.
+   * {@link StatusResponse.ProbeResult} once {@code requiredCount} of them have replied. Needs format 3.
    */
   @WireTag(166)
   record ProbeLinks(List<Integer> peerIds, int requiredCount) implements NodeRequest {}
+
+  /**
+   * Asks the node to measure for how long its threads wait for processors. Answered with
+   * {@link StatusResponse.ProbeResult}. Needs format 3.
+   */
+  @WireTag(158)
+  record ProbeCpu() implements NodeRequest {}
 
   /** Answered at once with {@link StatusResponse.LeaderList}, from what the node's own replicas know. */
   @WireTag(169)

@@ -57,9 +57,12 @@ public sealed interface StatusResponse extends Response {
     }
   }
 
-  /** The round trip of the last required ping of {@link NodeRequest.ProbeLinks}, or its timeout. */
+  /**
+   * The round trip of the last required ping of {@link NodeRequest.ProbeLinks} or its timeout, or the delay that
+   * {@link NodeRequest.ProbeCpu} has measured.
+   */
   @WireTag(167)
-  record LinkProbe(long durationNanos) implements StatusResponse {}
+  record ProbeResult(long durationNanos) implements StatusResponse {}
 
   /** The leaders that the node's replicas follow. It omits logs without one, and those that the user may not see. */
   @WireTag(224)

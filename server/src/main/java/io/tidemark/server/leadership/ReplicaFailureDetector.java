@@ -79,6 +79,17 @@ public final class ReplicaFailureDetector implements FailureDetector {
   }
 
   @Override
+  public void probeCpus(List<Integer> voterIds, Consumer<Map<Integer, Long>> onDone) {
+    health.getProbes().probeCpus(voterIds.stream().filter(nodeId -> !isDown(nodeId) && !isDrained(nodeId)).toList())
+        .thenAccept(guardCallback(onDone));
+  }
+
+  @Override
+  public void retainCpuProbe() {
+    health.getProbes().retainCpuProbe();
+  }
+
+  @Override
   public void announceSleep(long term, Set<Integer> followerIds) {
     health.announceSleep(logId, term, followerIds, eventLoop, () -> watcher.onPeersChanged(false));
   }

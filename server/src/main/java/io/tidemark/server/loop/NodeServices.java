@@ -34,7 +34,7 @@ public record NodeServices(List<EventLoopContext> loops, EventLoopContext servic
     EventLoopContext serviceLoop = loops.getFirst();
     var peerHealth =
         new PeerHealth(timerLoop, serviceLoop.peerLinks(), clock, serviceLoop.random(), config.electionTimeout(),
-            new PeerProbes(config.nodeId(), serviceLoop.client(), nodeDirectory));
+            new PeerProbes(config.nodeId(), serviceLoop.client(), nodeDirectory, eventLoops));
     return new NodeServices(loops, serviceLoop, nodeDirectory, clock, peerHealth,
         new NodeResources(environment.limits(), timerLoop),
         new BackgroundReadLimiter(config.catchUpBytesPerSecond(), timerLoop.getNanoTime()),

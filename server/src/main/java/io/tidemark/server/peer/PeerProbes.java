@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 /**
- * Measures the disks and links of other nodes on demand. All logs of the node share each measurement. Thread-safe; the
+ * Measures the disks, links and processors of nodes on demand. All logs of the node share each measurement. Thread-safe; the
  * results complete on the event loop of {@code client}.
  */
 public final class PeerProbes {
@@ -33,6 +33,9 @@ public final class PeerProbes {
   /** Covers two pings by the peer, and the delays of a slow link to it. */
   private static final Duration REMOTE_PROBE_TIMEOUT = Duration.ofSeconds(6);
   private static final long LINK_LIFETIME_NANOS = Duration.ofSeconds(1).toNanos();
+  /** Covers the probe, and the delays of the starved leader that waits for it. */
+  private static final Duration CPU_TIMEOUT = Duration.ofSeconds(2);
+  private static final long CPU_RETENTION_NANOS = Duration.ofMinutes(5).toNanos();
   private static final byte[] PING_PAYLOAD = new byte[LeadershipPolicy.LINK_PROBE_BYTES];
 
   /** {@code durationNanos} is empty if the probe has failed. */
@@ -41,11 +44,18 @@ public final class PeerProbes {
   private final int ownNodeId;
   private final AsyncClient client;
   private final EventLoop eventLoop;
+  private final List<? extends EventLoop> eventLoops;
   private final NodeDirectory nodeDirectory;
   private final Map<Integer, Probe> diskProbes = new HashMap<>();
   private final Map<Integer, Probe> linkProbes = new HashMap<>();
+  private final Map<Integer, Probe> cpuProbes = new HashMap<>();
+  private long lastLeaderDelayNanos;
+  private long retainedDelayNanos;
+  private long retentionStartNanos;
 
-  public PeerProbes(int ownNodeId, AsyncClient client, NodeDirectory nodeDirectory) {
+  public PeerProbes(int ownNodeId, AsyncClient client, NodeDirectory nodeDirectory,
+      List<? extends EventLoop> eventLoops) {
+    this.eventLoops = eventLoops;
     this.ownNodeId = ownNodeId;
     this.client = client;
     this.nodeDirectory = nodeDirectory;
@@ -66,10 +76,7 @@ public final class PeerProbes {
     List<Integer> peerIds = nodeIds.stream().filter(nodeId -> nodeId != ownNodeId).toList();
     return collectDurations(peerIds, peerIds.size(), nodeId -> {
       var request = new NodeRequest.ProbeLinks(peerIds.stream().filter(id -> id != nodeId).toList(), requiredCount);
-      return callNode(nodeId, request, List::of, REMOTE_PROBE_TIMEOUT)
-          .thenApply(response -> response instanceof StatusResponse.LinkProbe(long durationNanos)
-              ? OptionalLong.of(durationNanos)
-              : OptionalLong.empty());
+      return requestProbe(nodeId, request, REMOTE_PROBE_TIMEOUT);
     }).thenCompose(durations -> {
       CompletableFuture<Long> ownNanos =
           LeadershipPolicy.findFasterNodes(durations, PING_TIMEOUT.toNanos(), 0).isEmpty()
@@ -84,7 +91,49 @@ public final class PeerProbes {
 
   /** Answers {@code request}. Each peer gets two pings, of which the first opens the connection and its window. */
   public CompletableFuture<Response> probeOwnLinks(NodeRequest.ProbeLinks request) {
-    return timeOwnLinks(request).thenApply(StatusResponse.LinkProbe::new);
+    return timeOwnLinks(request).thenApply(StatusResponse.ProbeResult::new);
+  }
+
+  /** Completes with this node's {@link CpuProbe}, and if it is starved also with that of each node that answers. */
+  public CompletableFuture<Map<Integer, Long>> probeCpus(List<Integer> nodeIds) {
+    return measureOwnCpu().thenCompose(ownNanos -> {
+      lastLeaderDelayNanos = ownNanos;
+      List<Integer> peerIds =
+          nodeIds.stream().filter(nodeId -> nodeId != ownNodeId && LeadershipPolicy.isStarved(ownNanos)).toList();
+      return collectDurations(peerIds, peerIds.size(), nodeId -> shareProbe(cpuProbes, nodeId, 0,
+          () -> requestProbe(nodeId, new NodeRequest.ProbeCpu(), CPU_TIMEOUT))).thenApply(delays -> {
+            delays.put(ownNodeId, ownNanos);
+            return delays;
+          });
+    });
+  }
+
+  /** Makes the own result of the last {@link #probeCpus} the least that {@link #probeOwnCpu} reports for a time. */
+  public void retainCpuProbe() {
+    eventLoop.execute(() -> {
+      retainedDelayNanos = lastLeaderDelayNanos;
+      retentionStartNanos = eventLoop.getNanoTime();
+    });
+  }
+
+  /** Answers {@link NodeRequest.ProbeCpu}. */
+  public CompletableFuture<Response> probeOwnCpu() {
+    return measureOwnCpu().thenApply(nanos -> new StatusResponse.ProbeResult(
+        eventLoop.getNanoTime() - retentionStartNanos < CPU_RETENTION_NANOS ? Math.max(nanos, retainedDelayNanos)
+            : nanos));
+  }
+
+  private CompletableFuture<Long> measureOwnCpu() {
+    return collectDurations(List.of(ownNodeId), 1, nodeId -> shareProbe(cpuProbes, nodeId, 0,
+        () -> CpuProbe.measureDelayNanos(eventLoops, eventLoop).thenApply(OptionalLong::of)))
+        .thenApply(delays -> delays.getOrDefault(ownNodeId, 0L));
+  }
+
+  private CompletableFuture<OptionalLong> requestProbe(int nodeId, NodeRequest request, Duration timeout) {
+    return callNode(nodeId, request, List::of, timeout)
+        .thenApply(response -> response instanceof StatusResponse.ProbeResult(long durationNanos)
+            ? OptionalLong.of(durationNanos)
+            : OptionalLong.empty());
   }
 
   private CompletableFuture<Long> timeOwnLinks(NodeRequest.ProbeLinks request) {

@@ -19,6 +19,7 @@ record NodeStatusHandlers(ResponseExecutor executor, Supplier<Response> clusterD
     table.addHandler(NodeRequest.DescribeCluster.class, this::describeCluster);
     table.addNodeHandler(NodeRequest.DescribeNode.class, executor.wrapHandler(this::describeNode));
     table.addNodeHandler(NodeRequest.ProbeLinks.class, executor.wrapHandler(peerProbes::probeOwnLinks));
+    table.addNodeHandler(NodeRequest.ProbeCpu.class, executor.wrapHandler(_ -> peerProbes.probeOwnCpu()));
   }
 
   private void describeCluster(NodeRequest.DescribeCluster request, RequestContext context) {
