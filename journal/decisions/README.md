@@ -109,3 +109,4 @@
 | [168 Elections on thin links](168-elections-on-thin-links.md) | An earlier control connection, and a leader that spares its own links |
 | [238 The structure of the manual](238-manual-structure.md) | Guide, reference and internals; what left the manual, and how that was checked |
 | [225 Segments follow the rate](225-segments-follow-the-rate.md) | Why 500 partitions were slow on idle processors |
+| [215 Starved leader](215-starved-leader.md) | Timer delays show which voter has processors; why a load that starves every leader stops moving |

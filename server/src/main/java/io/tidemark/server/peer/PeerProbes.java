@@ -22,11 +22,15 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 /**
  * Measures the disks, links and processors of nodes on demand. All logs of the node share each measurement. Thread-safe; the
  * results complete on the event loop of {@code client}.
  */
 public final class PeerProbes {
+  private static final Logger LOGGER = LoggerFactory.getLogger(PeerProbes.class);
+  private static final long REPORT_INTERVAL_NANOS = Duration.ofSeconds(10).toNanos();
   private static final Duration DISK_TIMEOUT = Duration.ofSeconds(1);
   private static final long DISK_LIFETIME_NANOS = Duration.ofSeconds(3).toNanos();
   private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
@@ -52,6 +56,7 @@ public final class PeerProbes {
   private long lastLeaderDelayNanos;
   private long retainedDelayNanos;
   private long retentionStartNanos;
+  private long nextReportNanos;
 
   public PeerProbes(int ownNodeId, AsyncClient client, NodeDirectory nodeDirectory,
       List<? extends EventLoop> eventLoops) {
@@ -60,6 +65,7 @@ public final class PeerProbes {
     this.client = client;
     this.nodeDirectory = nodeDirectory;
     eventLoop = client.getEventLoop();
+    nextReportNanos = eventLoop.getNanoTime();
   }
 
   /** Completes with the time that each node took to answer after a flush. One that failed to do so is absent. */
@@ -103,6 +109,7 @@ public final class PeerProbes {
       return collectDurations(peerIds, peerIds.size(), nodeId -> shareProbe(cpuProbes, nodeId, 0,
           () -> requestProbe(nodeId, new NodeRequest.ProbeCpu(), CPU_TIMEOUT))).thenApply(delays -> {
             delays.put(ownNodeId, ownNanos);
+            reportStarvation(delays);
             return delays;
           });
     });
@@ -121,6 +128,16 @@ public final class PeerProbes {
     return measureOwnCpu().thenApply(nanos -> new StatusResponse.ProbeResult(
         eventLoop.getNanoTime() - retentionStartNanos < CPU_RETENTION_NANOS ? Math.max(nanos, retainedDelayNanos)
             : nanos));
+  }
+
+  private void reportStarvation(Map<Integer, Long> delaysByNodeId) {
+    if (LeadershipPolicy.isStarved(lastLeaderDelayNanos) && eventLoop.getNanoTime() - nextReportNanos >= 0) {
+      nextReportNanos = eventLoop.getNanoTime() + REPORT_INTERVAL_NANOS;
+      Map<Integer, Long> percentages = new TreeMap<>(delaysByNodeId);
+      percentages.replaceAll((_, nanos) -> 100 * nanos / LeadershipPolicy.CPU_PROBE_NANOS);
+      LOGGER.info("commits are slow, and node {} waits for processors; percent of the time by node: {}", ownNodeId,
+          percentages);
+    }
   }
 
   private CompletableFuture<Long> measureOwnCpu() {

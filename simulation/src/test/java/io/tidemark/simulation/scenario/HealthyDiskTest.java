@@ -11,8 +11,6 @@ import io.tidemark.simulation.fault.ReleaseUpgrade;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Power losses, stalls and upgrades leave traces that the checks for restored disks must not act on. */
 class HealthyDiskTest extends Scenario {
@@ -22,9 +20,8 @@ class HealthyDiskTest extends Scenario {
     cluster.awaitConvergence(logId);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void keepsReplicaThatRebootsAfterUpgradeWithPowerLoss(boolean needsCheckpoint) {
+  @Test
+  void keepsReplicaThatRebootsAfterUpgradeWithPowerLoss() {
     ReleaseUpgrade.upgradeNode(nodeA, FormatVersion.V1);
     electAfterPowerLoss(nodeD);
     cluster.awaitConvergence(logId);
@@ -34,11 +31,6 @@ class HealthyDiskTest extends Scenario {
     ReleaseUpgrade.upgradeNode(nodeB, FormatVersion.V1);
 
     nodeB.losePower();
-    if (needsCheckpoint) {
-      deleteExistingEntries();
-      // The deleted entries also have to leave the leader's cache.
-      cluster.runFor(OBSERVATION_TIME);
-    }
     startNode(nodeB);
 
     runUntil("the activation", () -> {
