@@ -124,10 +124,10 @@ final class CongestionDetector {
   /**
    * Ends the congestion if the load has fallen below the link's bandwidth, or it is time to measure that again.
    *
-   * @param isRelayMissing postpones that trial, because it takes another relay out of use
+   * @param isTrialUnsafe postpones that trial, because it takes a relay out of use and makes the leader send more
    */
-  void checkRecovery(double appendBytesPerNano, boolean isRelayMissing, long nowNanos) {
-    if (congested && isRelayMissing && nowNanos - nextTrialNanos >= 0
+  void checkRecovery(double appendBytesPerNano, boolean isTrialUnsafe, long nowNanos) {
+    if (congested && isTrialUnsafe && nowNanos - nextTrialNanos >= 0
         && nowNanos - lastChangeNanos < MAX_BACKOFF_NANOS) {
       scheduleTrial(nowNanos);
     }

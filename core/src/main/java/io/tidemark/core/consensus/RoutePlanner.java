@@ -60,7 +60,10 @@ final class RoutePlanner {
   private long sampleStartNanos;
   private long sampleStartPosition;
   private long sampleCommittedIndex;
+  private long sampleLastIndex;
   private double appendBytesPerNano;
+  /** Whether an entry has stayed uncommitted for a whole sample, because of stalled disks or the leader's bandwidth. */
+  private boolean commitsLate;
 
   RoutePlanner(ConsensusContext context) {
     this.context = context;
@@ -113,15 +116,15 @@ final class RoutePlanner {
         mode != RelayMode.OFF && followers.size() > 1 && context.host().getClusterFormat() >= FormatVersion.V3;
     relaying = false;
     hasSlowLinks = false;
-    boolean isRelayMissing = false;
+    boolean isTrialUnsafe = commitsLate;
     for (FollowerRoutes follower : followers) {
       follower.startTurn(isBehind(follower), now);
       hasSlowLinks |= follower.isRelayed() && !isBehind(follower);
-      isRelayMissing |= isBehind(follower) || !follower.isResponsive(now);
+      isTrialUnsafe |= isBehind(follower) || !follower.isResponsive(now);
     }
     for (FollowerRoutes follower : followers) {
       if (!isBehind(follower)) {
-        follower.getDirectLink().checkRecovery(appendBytesPerNano, isRelayMissing, now);
+        follower.getDirectLink().checkRecovery(appendBytesPerNano, isTrialUnsafe, now);
       }
       follower.setRelayed(mayRelay && (mode != RelayMode.AUTO || follower.getDirectLink().isCongested()
           || (hasSlowLinks && isBehind(follower))));
@@ -218,6 +221,8 @@ final class RoutePlanner {
             (double) (log.getTail().bytePosition() - sampleStartPosition) / (now - sampleStartNanos) / 4
                 + appendBytesPerNano * 3 / 4;
       }
+      commitsLate = committedIndex < sampleLastIndex;
+      sampleLastIndex = log.getTail().getIndex();
       sampleCommittedIndex = committedIndex;
       sampleStartNanos = now;
       sampleStartPosition = log.getTail().bytePosition();
