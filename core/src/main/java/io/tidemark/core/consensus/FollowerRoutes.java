@@ -96,6 +96,11 @@ final class FollowerRoutes {
     return nowNanos - responsiveUntilNanos < 0;
   }
 
+  /** Takes the follower out of use as a relay until its next report. */
+  void markUnresponsive() {
+    responsiveUntilNanos = context.getNanoTime();
+  }
+
   long getSentIndex() {
     return sentIndex;
   }

@@ -276,6 +276,13 @@ public final class Leader {
     Optional.ofNullable(replicators.get(nodeId)).ifPresent(replicator -> replicator.onFrameProgress(frameAgeNanos));
   }
 
+  void onPeerDisconnected(int nodeId) {
+    Optional.ofNullable(replicators.get(nodeId)).ifPresent(Replicator::onDisconnected);
+    if (planner.isRelaying()) {
+      context.host().requestDrain();
+    }
+  }
+
   void addReadRequest(int nodeId, long nonce, long requestId) {
     rounds.addReadRequest(nodeId, nonce, requestId);
   }

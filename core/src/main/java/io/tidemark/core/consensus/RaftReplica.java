@@ -349,7 +349,9 @@ public final class RaftReplica {
 
   /** A closed connection usually means that the peer's process has died, so no timeout is needed to replace it. */
   public void onPeerDisconnected(int nodeId) {
-    if (leader == null && getLeaderId() == nodeId) {
+    if (leader != null) {
+      leader.onPeerDisconnected(nodeId);
+    } else if (getLeaderId() == nodeId) {
       contact.markDisconnected();
       election.onLeaderLost(nodeId);
       context.host().requestDrain();

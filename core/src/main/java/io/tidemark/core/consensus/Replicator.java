@@ -150,6 +150,10 @@ final class Replicator implements EntrySender.Destination {
     }
   }
 
+  void onDisconnected() {
+    routes.markUnresponsive();
+  }
+
   void onReply(PeerMessage.Consensus envelope) {
     nonce = envelope.senderNonce();
     active |= context.activations().isCounted(nodeId, envelope);

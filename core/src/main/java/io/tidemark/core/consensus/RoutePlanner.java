@@ -282,7 +282,7 @@ final class RoutePlanner {
     for (FollowerRoutes relay : followers) {
       Route route = target.getRoute(relay.getNodeId());
       for (Route.Transmission late = route.peekAwaited(); late != null
-          && now - late.getDueNanos(timeoutNanos) >= 0; late = route.peekAwaited()) {
+          && (now - late.getDueNanos(timeoutNanos) >= 0 || !relay.isResponsive(now)); late = route.peekAwaited()) {
         boolean isNeeded = !target.hasReceived(late.lastIndex());
         if (isNeeded && !canResend(target, now)) {
           break;

@@ -62,6 +62,14 @@ class LimitedBandwidthTest extends LoadScenario {
   }
 
   @Test
+  void relaysNothingThroughFollowersThatDiedJustBeforeTheLoad() {
+    nodeB.kill();
+    nodeC.kill();
+
+    assertThat(measureLoad(0.7, ofMillis(400)).getLatency(1)).isLessThan(ofMillis(150));
+  }
+
+  @Test
   void keepsAcknowledgedRecordsWhenARelayAndThenTheLeaderDie() {
     runLoad(0.7, ofMillis(150));
     nodeB.kill();
