@@ -37,8 +37,8 @@ public interface FailureDetector {
   void probeLinks(List<Integer> voterIds, Consumer<Map<Integer, Long>> onDone);
 
   /**
-   * Calls back with the time for which this node has waited for processors during a CPU probe, and if it is starved also
-   * with that of each other voter that answers and is not drained.
+   * Calls back with the time for which this node has waited for processors during a CPU probe, and if it is starved
+   * also with that of each other voter that answers and is not drained.
    */
   void probeCpus(List<Integer> voterIds, Consumer<Map<Integer, Long>> onDone);
 
