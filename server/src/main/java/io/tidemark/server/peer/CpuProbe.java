@@ -30,7 +30,7 @@ final class CpuProbe {
     }).toList();
     return CompletableFuture.allOf(delays.toArray(CompletableFuture[]::new)).thenApplyAsync(
         _ -> delays.stream().map(CompletableFuture::join).sorted().toList().get((delays.size() - 1) / 2),
-        resultLoop::execute);
+        resultLoop);
   }
 
   /** {@code delayNanos} is the probe's duration less the intervals of the timers that have fired. */
