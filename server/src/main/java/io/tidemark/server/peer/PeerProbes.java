@@ -25,8 +25,8 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 /**
- * Measures the disks, links and processors of nodes on demand. All logs of the node share each measurement. Thread-safe; the
- * results complete on the event loop of {@code client}.
+ * Measures the disks, links and processors of nodes on demand. All logs of the node share each measurement.
+ * Thread-safe; the results complete on the event loop of {@code client}.
  */
 public final class PeerProbes {
   private static final Logger LOGGER = LoggerFactory.getLogger(PeerProbes.class);
