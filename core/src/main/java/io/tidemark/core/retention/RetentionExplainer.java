@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.ArchiveStatus;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.HistoryPoint;
 import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.RetentionExplanation.Holder;
@@ -23,6 +24,10 @@ import java.util.stream.Stream;
 public final class RetentionExplainer {
   private static final long CURRENT_LAG_MILLIS = 2_000;
   private static final long STALLED_AFTER_MILLIS = 15_000;
+  /** A longer gap between two checkpoints is taken for an outage or an idle log, and not for the consumer's interval. */
+  private static final long MAX_CHECKPOINT_INTERVAL_MILLIS = 300_000;
+  /** Assumed until the first checkpoint. With the tolerance, it covers the 60 s of Kafka Connect. */
+  private static final long DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 45_000;
 
   private final RetentionData data;
   private final LogExtent extent;
@@ -41,6 +46,14 @@ public final class RetentionExplainer {
 
   public List<ConsumerInfo> listConsumers() {
     return data.consumers.values().stream().map(this::describeConsumer).toList();
+  }
+
+  /** Returns the registered consumers that are not at the end of the log. */
+  public Stream<HistoryPoint.ConsumerLag> streamConsumerLags() {
+    return data.consumers.values().stream()
+        .filter(consumer -> consumer.isRegistered() && consumer.getCheckpointOffset() < extent.getEndOffset())
+        .map(consumer -> new HistoryPoint.ConsumerLag(consumer.name(),
+            extent.getEndOffset() - consumer.getCheckpointOffset()));
   }
 
   /** Returns the {@link Response.Eviction} that evicting a consumer would give, or the {@link Failure}. */
@@ -134,7 +147,7 @@ public final class RetentionExplainer {
   }
 
   /** Returns the age of the record at {@code offset}, or 0 if there is none yet. */
-  private long estimateLagMillis(long offset) {
+  public long estimateLagMillis(long offset) {
     return offset >= extent.getEndOffset()
         ? 0
         : Math.max(0, nowMillis - times.findTimeMillis(offset)
@@ -149,27 +162,44 @@ public final class RetentionExplainer {
         listCommands(limit));
   }
 
+  /** The lag grows between any two checkpoints, so a consumer is judged as of its last one until the next is overdue. */
   private Trend classifyTrend(ConsumerRecord consumer) {
     ConsumerRecord.Progress current = consumer.current();
     if (current.offset() >= extent.getEndOffset()) {
       return Trend.CURRENT;
     }
-    if (nowMillis - current.timeMillis() >= STALLED_AFTER_MILLIS) {
+    long lagMillis = estimateLagMillis(current.offset());
+    long silenceMillis = nowMillis - current.timeMillis();
+    // A consumer has nothing to checkpoint before the next record exists.
+    if (Math.min(silenceMillis, lagMillis) >= Math.max(STALLED_AFTER_MILLIS,
+        estimateIntervalMillis(consumer) * 3 / 2)) {
       return Trend.STALLED;
     }
     if (current.equals(consumer.baseline())) {
       return Trend.UNKNOWN;
     }
-    if (extent.estimateAgeMillis(current.offset(), data.originTimeMillis) < CURRENT_LAG_MILLIS
-        && extent.estimateBytesFrom(current.offset()) < data.budget.getPercentage(5)) {
+    // The error of an append time is a sixteenth of its age.
+    if (current.offset() >= current.endOffset() || lagMillis - lagMillis / 16 - silenceMillis < CURRENT_LAG_MILLIS
+        && extent.estimateBytesFrom(current.offset()) - extent.estimateBytesFrom(current.endOffset()) < data.budget
+            .getPercentage(5)) {
       return Trend.CURRENT;
     }
     return computeGrowthFraction(consumer) > 0 ? Trend.FALLING_BEHIND : Trend.CATCHING_UP;
   }
 
+  /** Returns the time between the consumer's last two checkpoints, or at most 5 s more. */
+  private static long estimateIntervalMillis(ConsumerRecord consumer) {
+    ConsumerRecord.Progress current = consumer.current();
+    ConsumerRecord.Progress earlier = current.equals(consumer.recent()) ? consumer.baseline() : consumer.recent();
+    long gapMillis = current.timeMillis() - earlier.timeMillis();
+    return current.equals(earlier) || gapMillis > MAX_CHECKPOINT_INTERVAL_MILLIS
+        ? DEFAULT_CHECKPOINT_INTERVAL_MILLIS
+        : gapMillis;
+  }
+
   /** Returns the part of the recent appends that the consumer has not kept up with; negative if its lag shrinks. */
-  private double computeGrowthFraction(ConsumerRecord consumer) {
-    long appendedCount = extent.getEndOffset() - consumer.baseline().endOffset();
+  private static double computeGrowthFraction(ConsumerRecord consumer) {
+    long appendedCount = consumer.current().endOffset() - consumer.baseline().endOffset();
     long consumedCount = consumer.getCheckpointOffset() - consumer.baseline().offset();
     return (double) (appendedCount - consumedCount) / Math.max(1, appendedCount);
   }
@@ -177,13 +207,24 @@ public final class RetentionExplainer {
   /** Returns when the first of {@code limits} pins {@code thresholdBytes}, if each keeps its present pace. */
   private Optional<Long> estimateMillisUntil(long thresholdBytes, Stream<FloorLimit> limits) {
     return limits.flatMap(limit -> {
-      double growthFraction = findConsumer(limit).map(consumer -> switch (classifyTrend(consumer)) {
-        case CURRENT, CATCHING_UP -> 0.0;
-        case FALLING_BEHIND -> computeGrowthFraction(consumer);
-        case STALLED, UNKNOWN -> 1.0;
-      }).orElse(1.0);
-      return estimateMillis(thresholdBytes - getUsedBytes(limit.offset()), growthFraction).stream();
+      long remainingBytes = thresholdBytes - getUsedBytes(limit.offset());
+      Optional<Long> millisWithoutProgress = estimateMillis(remainingBytes, 1);
+      Optional<ConsumerRecord> consumer = findConsumer(limit);
+      Trend trend = consumer.map(this::classifyTrend).orElse(Trend.UNKNOWN);
+      if (trend == Trend.STALLED || trend == Trend.UNKNOWN) {
+        return millisWithoutProgress.stream();
+      }
+      return millisWithoutProgress.filter(millis -> millis < estimateMillisUntilCheckpoint(consumer.orElseThrow()))
+          .or(() -> estimateMillis(remainingBytes,
+              trend == Trend.FALLING_BEHIND ? computeGrowthFraction(consumer.orElseThrow()) : 0))
+          .stream();
     }).min(Comparator.naturalOrder());
+  }
+
+  /** Returns 0 for a consumer that checkpoints too often for its interval to be known. */
+  private long estimateMillisUntilCheckpoint(ConsumerRecord consumer) {
+    long intervalMillis = estimateIntervalMillis(consumer);
+    return intervalMillis < STALLED_AFTER_MILLIS ? 0 : consumer.current().timeMillis() + intervalMillis - nowMillis;
   }
 
   private Optional<Long> estimateMillis(long remainingBytes, double growthFraction) {

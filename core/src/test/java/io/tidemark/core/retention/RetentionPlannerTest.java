@@ -195,6 +195,7 @@ class RetentionPlannerTest {
   void explainsTrendsAndTimeUntilEviction() {
     List.of("stalled", "slow", "fast").forEach(name -> log.registerConsumer(name, 0, true, ""));
     log.appendRecords(1000);
+    log.moveCheckpoint("stalled", 1);
     for (int second = 1; second <= 30; second++) {
       log.timeMillis += 1000;
       log.appendRecords(16);

@@ -256,7 +256,7 @@ final class PlannerDriver {
     }
   }
 
-  private RetentionPlanner createPlanner(Leader leader, long blockedBytePosition) {
+  Map<Integer, Long> getDurableOffsets(Leader leader) {
     Map<Integer, Long> durableOffsets = new TreeMap<>();
     durableOffsets.put(replica.getNodeId(), replica.getRaft().getWatermarks().getDurable().position().endOffset());
     for (FollowerStatus follower : leader.getFollowers()) {
@@ -264,9 +264,13 @@ final class PlannerDriver {
       durableOffsets.put(follower.nodeId(),
           follower.nonce() == 0 ? leader.getTermStartOffset() : follower.durable().position().endOffset());
     }
+    return durableOffsets;
+  }
+
+  private RetentionPlanner createPlanner(Leader leader, long blockedBytePosition) {
     boolean mayAwaitBudget = pressure == null || replica.getState().getBudgetBytes() > pressure.budgetBytes()
         || replica.getNanoTime() - pressure.startNanos() < BUDGET_TIMEOUT_NANOS;
     return new RetentionPlanner(replica.getState(), new RetentionPlanner.PlannerInput(replica.getExtent(),
-        leader.getTail().bytePosition(), blockedBytePosition, durableOffsets, mayAwaitBudget));
+        leader.getTail().bytePosition(), blockedBytePosition, getDurableOffsets(leader), mayAwaitBudget));
   }
 }

@@ -1,6 +1,7 @@
 package io.tidemark.server.retention;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.AppendTimes;
@@ -29,6 +30,7 @@ import io.tidemark.server.snapshot.BlobVerifier;
 import io.tidemark.server.snapshot.SnapshotReceiver;
 import io.tidemark.server.snapshot.TransferPacer;
 import io.tidemark.server.snapshot.UploadCoordinator;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
@@ -132,6 +134,7 @@ public final class RetentionService implements ReplicaService {
   @Override
   public void onEntryApplied(EntryHeader header) {
     appendTimes.addEntry(header);
+    appendRate.addEntryTime(header.timeMillis());
     if (header.startsSegment() || header.type() != EntryType.DATA) {
       reconciler.writeDuePage();
       planner.schedulePlan();
@@ -152,6 +155,16 @@ public final class RetentionService implements ReplicaService {
     return verifier.isVerified(name);
   }
 
+  public RetentionExplainer createExplainer() {
+    return new RetentionExplainer(replica.getState(), replica.getExtent(), appendTimes,
+        replica.context().replica().getTimeMillis(), appendRate.getBytesPerSecond());
+  }
+
+  /** Returns the end of the durable records of each replica by node id, as {@code leader} knows it. */
+  public Map<Integer, Long> getDurableOffsets(Leader leader) {
+    return planner.getDurableOffsets(leader);
+  }
+
   private void checkSpares() {
     if (replica.getNanoTime() - spareCheckNanos >= SPARE_CHECK_INTERVAL_NANOS) {
       spareCheckNanos = replica.getNanoTime();
@@ -163,8 +176,7 @@ public final class RetentionService implements ReplicaService {
     // An idle log takes no samples, and would forecast forever with the rate of its last appends.
     appendRate.addSample(replica.getNanoTime(), replica.getVisibleTail().bytePosition());
     RetentionState state = replica.getState();
-    RetentionExplainer explainer = new RetentionExplainer(state, replica.getExtent(), appendTimes,
-        replica.context().replica().getTimeMillis(), appendRate.getBytesPerSecond());
+    RetentionExplainer explainer = createExplainer();
     if (query instanceof Query.ListConsumers || query instanceof Query.ExplainRetention) {
       appendTimeLoader.loadMissingTimes();
     }
