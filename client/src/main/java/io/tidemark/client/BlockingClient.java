@@ -121,10 +121,14 @@ final class BlockingClient {
 
   /** Returns the logs of one node, or with 0 all logs, in the order of their names. */
   List<Response.LogLocation> listLogs(int nodeId) {
+    return listLogs(nodeId, false);
+  }
+
+  List<Response.LogLocation> listLogs(int nodeId, boolean acceptsUnconfirmed) {
     List<Response.LogLocation> logs = new ArrayList<>();
     long fromLogId = 0;
     do {
-      Response.LogList page = callAnyNode(new NodeRequest.ListLogs(fromLogId, PAGE_SIZE, nodeId),
+      Response.LogList page = callAnyNode(new NodeRequest.ListLogs(fromLogId, PAGE_SIZE, nodeId, acceptsUnconfirmed),
           Response.LogList.class);
       logs.addAll(page.logs());
       fromLogId = page.nextLogId();

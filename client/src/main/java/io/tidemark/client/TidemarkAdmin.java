@@ -144,6 +144,11 @@ public final class TidemarkAdmin {
     return client.listLogs(0);
   }
 
+  /** Like {@link #listLogs}, but while the metadata log has no majority it returns what one node last knew. */
+  public List<Response.LogLocation> listKnownLogs() {
+    return client.listLogs(0, true);
+  }
+
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */
   public void deleteLog(String logName) {
     PartitionCommands.requireWholeLog(logName, "is deleted only with its log");

@@ -3,6 +3,7 @@ package io.tidemark.http;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.exchange.HttpServer;
+import io.tidemark.http.metrics.HistoryRoute;
 import io.tidemark.http.metrics.MonitoringRoutes;
 import io.tidemark.http.operations.AppendRoute;
 import io.tidemark.http.operations.ClusterRoutes;
@@ -81,7 +82,7 @@ public final class HttpListener implements AutoCloseable {
         new SnapshotRoutes(memory).listRoutes(), RetentionRoutes.listRoutes(), SessionRoutes.listRoutes(),
         List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
             new ReadRoute(memory, recordMemory).getRoute(), new JoinRoute(recordMemory).getRoute(),
-            StaticRoutes.getDescriptionRoute()))
+            new HistoryRoute(node).getRoute(), StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }
 

@@ -136,7 +136,8 @@ class RightsTest {
 
     assertThat(guest.get("logs").getJson().findValuesAsString("name")).containsExactly("shared");
     assertThat(guest.get("retention").text()).contains("shared").doesNotContain("private");
-    for (String suffix : List.of("", "/settings", "/consumers", "/snapshots", "/retention", "/decisions")) {
+    assertThat(guest.get("status").text()).contains("shared").doesNotContain("private");
+    for (String suffix : List.of("", "/history", "/settings", "/consumers", "/snapshots", "/retention", "/decisions")) {
       guest.get("logs/private" + suffix).assertFailure(403, "ACCESS_DENIED");
       guest.get("logs/shared" + suffix).assertSuccess();
     }

@@ -10,6 +10,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.replica.FoundingProof;
+import io.tidemark.server.replica.HistoryRecorder;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.NodeSampler;
 import io.tidemark.server.replica.PersistentMarkerService;
@@ -132,6 +133,11 @@ public final class Node {
 
   public NodeSampler getSampler() {
     return new NodeSampler(replicas);
+  }
+
+  /** Starts to record the history of each replica. */
+  public void startHistory() {
+    HistoryRecorder.startRecorders(replicas);
   }
 
   public NodeResources getResources() {

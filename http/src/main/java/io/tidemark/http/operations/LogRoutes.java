@@ -1,19 +1,17 @@
 package io.tidemark.http.operations;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.api.TextArguments;
 import io.tidemark.client.PositionToken;
 import io.tidemark.client.TidemarkAdmin;
-import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogSettings;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,10 +26,11 @@ public final class LogRoutes {
 
   public static List<Route> listRoutes() {
     return List.of(
-        Route.of("GET /api/v1/logs", LogRoutes::listLogs).withQuery("search", "after", "limit"),
+        Route.of("GET /api/v1/logs", LogRoutes::listLogs).withQuery(LogSelection.PARAMETERS),
+        LogSelection.createStreamRoute("/api/v1/status", LogRoutes::getStatus),
         Route.of("POST /api/v1/logs", LogRoutes::createLog).withFields("log", "settings",
             "first_offset", "partitions"),
-        Route.of("GET /api/v1/logs/{log}", LogRoutes::getStatus),
+        Route.of("GET /api/v1/logs/{log}", call -> call.sendObject(getStatus(call.getAdmin(), call.getLogName()))),
         Route.of("DELETE /api/v1/logs/{log}", LogRoutes::deleteLog).withQuery("position_token", "log_id"),
         Route.of("GET /api/v1/logs/{log}/position-token", LogRoutes::getPositionToken).withQuery("consumer"),
         Route.of("GET /api/v1/logs/{log}/settings", LogRoutes::getSettings),
@@ -40,23 +39,8 @@ public final class LogRoutes {
         Route.of("POST /api/v1/logs/{log}/transfer-leadership", LogRoutes::transferLeadership).withFields("node"));
   }
 
-  /** Returns the page of logs that the query selects, by name, and puts the number of matches in a header. */
-  static List<Response.LogLocation> selectLogs(Call call) {
-    Arguments arguments = call.getArguments();
-    String search = arguments.findText("search").orElse("").strip().toLowerCase(Locale.ROOT);
-    String after = arguments.findText("after").orElse("");
-    long limit = arguments.findNumber("limit").orElse(Long.MAX_VALUE);
-    List<Response.LogLocation> matches = call.getAdmin().listLogs().stream()
-        .filter(log -> log.name().toLowerCase(Locale.ROOT).contains(search)).toList();
-    call.getExchange().getResponseHeaders().set("x-total-count", matches.size());
-    call.getExchange().getResponseHeaders().set("x-start-index",
-        matches.stream().filter(log -> log.name().compareTo(after) <= 0).count());
-    return matches.stream().filter(log -> log.name().compareTo(after) > 0)
-        .sorted(Comparator.comparing(Response.LogLocation::name)).limit(limit).toList();
-  }
-
   private static void listLogs(Call call) {
-    call.sendArray(selectLogs(call), Results::convertLocation);
+    call.sendArray(LogSelection.selectLogs(call), Results::convertLocation);
   }
 
   private static void createLog(Call call) {
@@ -70,8 +54,8 @@ public final class LogRoutes {
     call.sendObject(HttpResponseStatus.CREATED, Results.convertCreatedLog(location, settings));
   }
 
-  private static void getStatus(Call call) {
-    call.sendObject(Results.convertLogStatus(call.getAdmin().getLogStatus(call.getLogName())));
+  private static JsonObject getStatus(TidemarkAdmin admin, String logName) {
+    return Results.convertLogStatus(admin.getLogStatus(logName));
   }
 
   private static void deleteLog(Call call) {

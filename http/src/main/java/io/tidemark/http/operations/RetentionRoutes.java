@@ -5,25 +5,16 @@ import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.http.routing.Call;
-import io.tidemark.http.routing.FailureResponses;
 import io.tidemark.http.routing.JsonResponse;
 import io.tidemark.http.routing.Route;
-import io.tidemark.protocol.message.Response;
-import java.io.IOException;
-import java.util.Iterator;
 import java.util.List;
-import java.util.concurrent.CompletionService;
-import java.util.concurrent.ExecutorCompletionService;
-
 /** The operations of {@code tidemark retention}. */
 public final class RetentionRoutes {
-  private static final int MAX_CONCURRENT_QUERIES = 32;
-
   private RetentionRoutes() {}
 
   public static List<Route> listRoutes() {
     return List.of(
-        Route.of("GET /api/v1/retention", RetentionRoutes::explainLogs).withQuery("search", "after", "limit"),
+        LogSelection.createStreamRoute("/api/v1/retention", RetentionRoutes::explainLog),
         Route.of("GET /api/v1/logs/{log}/retention",
             call -> call.sendObject(explainLog(call.getAdmin(), call.getLogName()))),
         Route.of("POST /api/v1/logs/{log}/retention/trim", RetentionRoutes::trimLog)
@@ -34,34 +25,6 @@ public final class RetentionRoutes {
 
   private static JsonObject explainLog(TidemarkAdmin admin, String logName) {
     return Results.convertLogResult(logName, admin.explainRetention(logName));
-  }
-
-  /** Lines are in the order of the answers, so a log that cannot answer does not hold back the others. */
-  private static void explainLogs(Call call) throws IOException {
-    Iterator<Response.LogLocation> logs = LogRoutes.selectLogs(call).iterator();
-    TidemarkAdmin admin = call.getAdmin();
-    JsonResponse lines = call.startLines();
-    CompletionService<JsonObject> answers = new ExecutorCompletionService<>(Thread::startVirtualThread);
-    for (int openCount = 0; openCount > 0 || logs.hasNext(); openCount--) {
-      for (; openCount < MAX_CONCURRENT_QUERIES && logs.hasNext(); openCount++) {
-        String logName = logs.next().name();
-        answers.submit(() -> explainLogOrFailure(admin, logName));
-      }
-      try {
-        lines.writeLine(answers.take().resultNow()::writeTo);
-      } catch (InterruptedException e) {
-        throw new IOException("interrupted while explaining logs", e);
-      }
-      lines.flush();
-    }
-  }
-
-  private static JsonObject explainLogOrFailure(TidemarkAdmin admin, String logName) {
-    try {
-      return explainLog(admin, logName);
-    } catch (RuntimeException e) {
-      return Results.createLogResult(logName).putAll(FailureResponses.convertException(e).toJson());
-    }
   }
 
   private static void trimLog(Call call) {

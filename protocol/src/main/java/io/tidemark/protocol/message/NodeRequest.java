@@ -34,6 +34,10 @@ public sealed interface NodeRequest extends Message {
   @WireTag(169)
   record ListLeaders(List<Long> logIds) implements NodeRequest {}
 
+  /** Answered with {@link StatusResponse.History}, for the points that end after {@code fromMillis}. Needs format 3. */
+  @WireTag(140)
+  record GetHistory(long logId, long fromMillis) implements NodeRequest {}
+
   /**
    * Answered with {@link Response.ClusterDescription}.
    *
@@ -69,11 +73,17 @@ public sealed interface NodeRequest extends Message {
    *
    * @param fromLogId 0, or the {@code nextLogId} of the previous page
    * @param nodeId 0, or a node whose replicas to list, that of the metadata log included
+   * @param acceptsUnconfirmed whether the node answers from its own catalog if no majority confirms that
    */
   @WireTag(4)
-  record ListLogs(long fromLogId, int maxCount, int nodeId) implements NodeRequest {
+  record ListLogs(long fromLogId, int maxCount, int nodeId, boolean acceptsUnconfirmed) implements NodeRequest {
     /** Answered with no log, and with the index of the catalog's next record as {@code nextLogId}. */
     public static final ListLogs CATALOG_END = new ListLogs(Long.MAX_VALUE, 1, 0);
+
+    /** Asks for a confirmed page. */
+    public ListLogs(long fromLogId, int maxCount, int nodeId) {
+      this(fromLogId, maxCount, nodeId, false);
+    }
 
     /** Asks for all logs at once. */
     public ListLogs() {

@@ -1,6 +1,7 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.HistoryPoint;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
@@ -67,6 +68,10 @@ public sealed interface StatusResponse extends Response {
   /** The leaders that the node's replicas follow. It omits logs without one, and those that the user may not see. */
   @WireTag(224)
   record LeaderList(List<KnownLeader> leaders) implements StatusResponse {}
+
+  /** What the node's replica of a log has recorded since the process started, oldest first. */
+  @WireTag(141)
+  record History(List<HistoryPoint> points) implements StatusResponse {}
 
   /** Node {@code leaderId} was elected in {@code term}. */
   record KnownLeader(long logId, long term, int leaderId) {}

@@ -77,7 +77,9 @@ public final class LogLookup {
     if (request.maxCount() < 1) {
       throw new IllegalArgumentException("maxCount=" + request.maxCount() + " must be at least 1");
     }
-    return metadataLog.readCurrentCatalog(BARRIER_TIMEOUT).thenApply(_ -> {
+    CompletableFuture<?> confirmation =
+        request.acceptsUnconfirmed() ? awaitSharedBarrier() : metadataLog.readCurrentCatalog(BARRIER_TIMEOUT);
+    return confirmation.thenApply(_ -> {
       if (request.equals(NodeRequest.ListLogs.CATALOG_END)) {
         return new Response.LogList(List.of(), catalog.getNextOffset() + 1);
       }

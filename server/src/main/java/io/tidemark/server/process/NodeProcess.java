@@ -97,6 +97,7 @@ public final class NodeProcess implements AutoCloseable {
           readResourceLimits(), createMarkerStore(config), objectStores::openStore, pools::findAsyncWriter);
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools, objectStores);
       pools.startPacedDeletion();
+      process.node.startHistory();
       Runtime.getRuntime().addShutdownHook(process.shutdownHook);
       return process;
     } catch (IOException | RuntimeException e) {

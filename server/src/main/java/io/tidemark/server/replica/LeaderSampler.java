@@ -3,21 +3,25 @@ package io.tidemark.server.replica;
 import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.retention.RetentionExplainer;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.model.HistoryPoint;
 import io.tidemark.protocol.model.ReplicaStatus;
+import io.tidemark.server.metrics.HistoryPoints;
 import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.peer.PeerHealth;
-import io.tidemark.server.service.ReplicaService;
+import io.tidemark.server.retention.RetentionService;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Describes a log from its leader's own state, without a barrier, a message or a timer. */
-record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, PeerHealth peers) {
+record LeaderSampler(long logId, RaftReplica raft, RetentionService retention, PeerHealth peers) {
 
   Optional<ReplicaSample.LeaderView> takeSample() {
     Leader leader = raft.getLeader();
@@ -38,6 +42,27 @@ record LeaderSampler(long logId, RaftReplica raft, ReplicaService retention, Pee
 
   RetentionResponse.Usage describeUsage() {
     return (RetentionResponse.Usage) runQuery(new Query.GetUsage());
+  }
+
+  /** Returns the voters that lack committed records, if this replica leads. */
+  Optional<List<HistoryPoint.ReplicaLag>> findReplicaLags() {
+    Leader leader = raft.getLeader();
+    if (leader == null || !leader.isReady()) {
+      return Optional.empty();
+    }
+    RetentionExplainer explainer = retention.createExplainer();
+    long endOffset = raft.getWatermarks().getVisible().getOffset();
+    Map<Integer, Long> durableOffsets = retention.getDurableOffsets(leader);
+    return Optional.of(List.copyOf(durableOffsets.entrySet().stream()
+        .filter(entry -> entry.getValue() < endOffset && raft.getMembership().voters().contains(entry.getKey()))
+        .map(entry -> new HistoryPoint.ReplicaLag(entry.getKey(), endOffset - entry.getValue(),
+            explainer.estimateLagMillis(entry.getValue())))
+        .toList()));
+  }
+
+  /** Returns the consumers that are furthest behind. Every replica knows them. */
+  List<HistoryPoint.ConsumerLag> listConsumerLags() {
+    return HistoryPoints.selectConsumers(retention.createExplainer().streamConsumerLags());
   }
 
   /** Only for queries that are answered from memory. */

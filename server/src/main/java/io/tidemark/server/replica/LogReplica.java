@@ -18,6 +18,7 @@ import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.StatusResponse;
+import io.tidemark.protocol.model.HistoryPoint;
 import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
@@ -26,6 +27,7 @@ import io.tidemark.protocol.record.KeyHashes;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
+import io.tidemark.server.metrics.HistoryPoints;
 import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.runtime.NodeEnvironment;
@@ -72,6 +74,7 @@ public final class LogReplica {
   private final PersistentMarkerService markers;
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
 
+  private final ReplicaHistory history = new ReplicaHistory();
   private volatile LogDescriptor descriptor;
   private @Nullable ReplicaIncarnation run;
   /** Whether a store is being opened, is open or is being closed. */
@@ -148,6 +151,11 @@ public final class LogReplica {
     return Objects.requireNonNull(run).getSampler().describeUsage();
   }
 
+  /** Only for use on the replica's event loop. */
+  public List<HistoryPoint> listHistory(long fromMillis) {
+    return history.getPoints().listPoints(fromMillis);
+  }
+
   public void submitBatch(Proposal.Batch batch) {
     MemoryQuota.Reservation reservation = services.resources().getRequestQuota().tryOverdraw(batch.getSize());
     long arrivalNanos = eventLoop.getNanoTime();
@@ -157,7 +165,11 @@ public final class LogReplica {
           if (reservation != null) {
             reservation.close();
           }
-          loop.meters().countAppend(response, eventLoop.getNanoTime() - arrivalNanos);
+          long elapsedNanos = eventLoop.getNanoTime() - arrivalNanos;
+          loop.meters().countAppend(response, elapsedNanos);
+          if (!(response instanceof Failure)) {
+            history.addAppendLatency(elapsedNanos);
+          }
           batch.onResponse().accept(response);
         });
     if (reservation == null && descriptor.logId() != LogDescriptor.METADATA_LOG_ID) {
@@ -252,6 +264,12 @@ public final class LogReplica {
     return isRemoved.thenCompose(removed -> removed
         ? stop().thenApplyAsync(_ -> writeTombstone(removal), environment.storage().maintenanceExecutor())
         : CompletableFuture.completedFuture(false));
+  }
+
+  /** Only for use on the replica's event loop. */
+  HistoryPoints recordHistory(long nowMillis) {
+    history.recordPoint(run == null ? null : run.getSampler(), nowMillis);
+    return history.getPoints();
   }
 
   NodeSpace.Account getSpaceAccount() {

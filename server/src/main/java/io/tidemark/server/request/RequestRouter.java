@@ -36,6 +36,7 @@ public final class RequestRouter {
     AppendHandlers.registerHandlers(table);
     ReplicaHandlers.registerHandlers(table);
     new LeaderListHandlers(replicas).registerHandlers(table);
+    new HistoryHandlers(replicas).registerHandlers(table);
     new SubscriptionHandlers(replicas, metadata).registerHandlers(table);
     new SnapshotHandlers(replicas.getResources()).registerHandlers(table);
     new ProxyHandlers(replicas.getServices().proxies()).registerHandlers(table);

@@ -94,6 +94,11 @@ public final class NodeResources {
     return limits.heapBytes() / 4;
   }
 
+  /** Returns the heap for the history of all replicas. */
+  public long getHistoryBytes() {
+    return limits.heapBytes() / 16;
+  }
+
   /** Returns how many admitted connections of clients the descriptors allow. */
   public long getMaxClientCount() {
     return limits.descriptorCount() / 2;
