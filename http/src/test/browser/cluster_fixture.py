@@ -1,5 +1,6 @@
 """A local cluster, its HTTP API, and a workload with 120 consumers."""
 
+import contextlib
 import http.client
 import json
 import os
@@ -66,6 +67,23 @@ class ApiClient:
         return result
 
 
+class Appender:
+    """Appends to one log until it is closed, whether or not the appends succeed."""
+
+    def __init__(self, http_address, log_name):
+        self.stopped = threading.Event()
+        threading.Thread(target=self.append_records, args=(http_address, log_name), daemon=True).start()
+
+    def append_records(self, http_address, log_name):
+        api = ApiClient(http_address)
+        with contextlib.closing(api.connection), contextlib.suppress(OSError, http.client.HTTPException):
+            while not self.stopped.wait(0.02):
+                api.send_request("POST", f"logs/{log_name}/records", [{"value": "x" * 500}])
+
+    def close(self):
+        self.stopped.set()
+
+
 class Workload:
     """Appends to one log without pause. Most consumers keep up, some trail, two stall and one is evicted."""
 
@@ -97,8 +115,11 @@ class Workload:
         offsets = {**named_offsets, **{name: self.end_offset - lag for name, lag in self.lag_records.items()}}
         for name, offset in offsets.items():
             api.call("POST", f"{self.path}/consumers", {
-                "name": name, "from": offset, "owner": f"{name.split('-')[0]} team",
+                "name": name, "from": offset - (name in self.STALLED_OFFSETS), "owner": f"{name.split('-')[0]} team",
                 "evictable": name in ("search-indexer", "legacy-mailer", "fraud-model")})
+        # A consumer is stalled 15 s after frequent checkpoints, and only after a minute without any.
+        for name, offset in self.STALLED_OFFSETS.items():
+            api.call_with_token("POST", f"{self.path}/consumers/{name}/checkpoint", {"offset": offset})
         for kind, offset in (("ledger", 18_000), ("search", 42_000), ("ledger", 56_000)):
             api.call_with_token("POST", f"{self.path}/external-snapshots", {"kind": kind, "offset": offset, "uri": "file:/snapshot"})
         api.call_with_token("POST", f"{self.path}/retention/trim", {"to": 4_000})

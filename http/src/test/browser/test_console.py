@@ -4,8 +4,10 @@
 Needs the Debian packages chromium, chromium-driver and python3-selenium.
 """
 
+import datetime
 import http.server
 import os
+import re
 import shutil
 import signal
 import sys
@@ -15,13 +17,15 @@ import unittest
 from selenium import webdriver
 from selenium.common.exceptions import NoSuchElementException, StaleElementReferenceException
 from selenium.webdriver.chrome.service import Service
+from selenium.webdriver.common.action_chains import ActionChains
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import Select, WebDriverWait
 
 sys.dont_write_bytecode = True
-from cluster_fixture import CONSUMER_COUNT, HOME, ApiClient, Cluster, Workload, run_command  # noqa: E402
+from cluster_fixture import CONSUMER_COUNT, HOME, ApiClient, Appender, Cluster, Workload, run_command  # noqa: E402
 
 SCREENSHOT_DIRECTORY = HOME / "http/target/screenshots"
+AGE_PATTERN = r"\d (ms|s|min)\b"
 MARKUP = "<img src=x onerror=\"document.title='injected'\"></svg><b>&amp;"
 
 
@@ -63,7 +67,7 @@ class BrowserTestCase(unittest.TestCase):
 class ConsoleTest(BrowserTestCase):
     @classmethod
     def setUpClass(cls):
-        cls.cluster = Cluster()
+        cls.cluster = Cluster("--read-proxies", 1)
         cls.addClassCleanup(cls.cluster.close)
         cls.address = cls.cluster.get_node(1)["http_address"]
         cls.workload = Workload(cls.address, "payments")
@@ -96,7 +100,13 @@ class ConsoleTest(BrowserTestCase):
         self.wait_for_text("#racks", "rack-3")
         summary = self.find_one("#summary dl").text
         self.wait_until(lambda: self.find_one("#summary dl").text != summary, "the offsets do not advance")
+        for chart in ("rate", "latency", "replica-lag", "consumer-lag"):
+            self.wait_until(lambda: "L" in self.find_one(f"#{chart}-chart .line").get_attribute("d"), f"no {chart} line")
+        self.wait_for_text("#consumer-lag-chart", "search-indexer")
+        self.assertRegex(self.find_one("#latency-chart").text, r"p99 [\d.]+ m?s")
         self.save_screenshot("log")
+        ActionChains(self.browser).move_to_element(self.find_one("#rate-chart .plot")).perform()
+        self.wait_for_text("#history", "Values at")
 
         floor_x, visible_x = self.get_x("#records .floor-line"), self.get_x("#records .commit-line")
         self.assertLess(self.get_x(".tick.evicted"), floor_x)
@@ -132,6 +142,67 @@ class ConsoleTest(BrowserTestCase):
         self.wait_for_text("#decisions", "No decision")
         self.save_screenshot("empty-log")
 
+        self.browser.back()
+        self.wait_for_text("#logs .pager", "the fullest of 1 log")
+        self.assertEqual(self.find_one("#log-search").get_attribute("value"), "orders-07")
+        self.api.call("POST", "logs", {"log": "orders-07-new", "settings": {"max-bytes": "8MiB"}})
+        self.api.call("POST", "logs/orders-07-new/records", [{"value": "x" * 1000}] * 100)
+        self.wait_for_text("#logs tbody tr", "orders-07-new")
+
+    def test_partitions_shards_and_proxies_are_shown(self):
+        self.api.call("POST", "logs", {"log": "split", "partitions": 3, "settings": {"max-bytes": "8MiB"}})
+        self.api.call("POST", "logs/split:2/consumers", {"name": "indexer", "from": 0, "shards": 4})
+        self.api.call("POST", "logs/split:2/records", [{"key": "k", "value": "in the last partition"}])
+        self.open_page("logs/split")
+        self.wait_for_text("#logs", "Partitions of split")
+        self.wait_for_count("#logs .meter", 3)
+        self.wait_for_count("#logs .badge.good", 3)
+        self.browser.find_element(By.LINK_TEXT, "split:2").click()
+        self.wait_for_text("#summary", "split partition 2")
+        self.wait_for_text("#consumer-rows", "shard 3/4")
+        self.assertRegex(self.find_one("#shards tbody").text, r"indexer\s+4\s")
+        self.open_page("logs/split/records")
+        self.wait_for_text("#record-viewer", "in the last partition")
+        self.find_one("#nodes-link").click()
+        self.wait_for_text("#proxies", self.api.call("GET", "proxies")[0]["address"])
+
+    def search_records(self, **values):
+        for name in ("from", "from_time", "key"):
+            self.find_one(f"[name={name}]").clear()
+        for name, value in values.items():
+            self.find_one(f"[name={name.removesuffix('_offset')}]").send_keys(value)
+        self.find_one("#record-viewer button").click()
+
+    def test_viewer_finds_records_by_offset_time_and_key_and_keeps_their_text(self):
+        first_offset = 2 ** 52
+        self.api.call("POST", "logs", {"log": "viewed", "first_offset": first_offset, "settings": {"max-bytes": "8MiB"}})
+        self.api.call("POST", "logs/viewed/records", [{"key": f"key {index % 40}", "value": f"v{index}."} for index in range(120)])
+        self.open_page("logs/viewed/records")
+        self.wait_for_text("#record-viewer .pager", f"50 records from offset {first_offset + 70:,}")
+        self.find_one("#older-records").click()
+        self.wait_for_text("#record-viewer tbody tr", "v20.")
+        self.assertIn(f"{first_offset + 20:,}", self.find_one("#record-viewer tbody tr").text)
+        self.search_records(from_offset=str(first_offset + 118))
+        self.wait_for_text("#record-viewer .pager", "2 records")
+        self.search_records(key="key 7")
+        self.wait_for_text("#record-viewer .pager", "3 records with this key")
+
+        start_time = datetime.datetime.now(datetime.timezone.utc).isoformat(timespec="milliseconds")
+        self.api.call("POST", "logs/viewed/records", [
+            {"key": MARKUP, "value": MARKUP, "headers": [{"name": "<b>", "value": MARKUP}]}, {"value_base64": "//4="}])
+        self.search_records(from_time=start_time)
+        self.wait_for_text("#record-viewer .pager", "2 records from")
+        self.find_one("#record-viewer summary").click()
+        self.assertEqual([field.text for field in self.find_all("#record-viewer details[open] dd")], [MARKUP] * 3)
+        self.assertRegex(self.find_one("#record-viewer").text, r"base64\s*//4=")
+        self.save_screenshot("records")
+        self.search_records(key=MARKUP)
+        self.wait_for_text("#record-viewer .pager", "1 record with this key")
+        self.assertEqual(self.find_all("main img, main b"), [])
+        self.assertEqual(self.browser.get_log("browser"), [])
+        self.search_records(from_offset="seven")
+        self.wait_for_text("#record-viewer .problem", "'seven'")
+
     def test_markup_in_user_text_stays_text(self):
         self.api.call("POST", "logs", {"log": "markup", "settings": {"max-bytes": "8MiB", "snapshot-policy": "position"}})
         for name in ("first", "x" * 200):
@@ -153,10 +224,18 @@ class ConsoleTest(BrowserTestCase):
         try:
             self.wait_for_text("#summary", "4 of 5 replicas active")
             self.wait_for_text("#replicas", "unreachable")
+            self.wait_for_text("#replica-lag-chart", "node 4 is unreachable")
             self.save_screenshot("outage")
             self.find_one("#nodes-link").click()
             self.wait_for_text("#nodes", "down: 4")
+            self.wait_for_text("#alerts", "See the logs on node 4")
             self.save_screenshot("nodes")
+            self.find_one("#nodes .node.critical").click()
+            self.wait_for_text("#logs", "Logs on node 4")
+            self.wait_for_text("#logs tbody tr", "node 4 unreachable")
+            self.assertEqual(self.find_all("#logs .badge.good"), [])
+            self.save_screenshot("logs-on-node")
+            self.browser.back()
         finally:
             run_command("cluster", "start-node", "--directory", self.cluster.directory, "--node", 4)
         self.wait_for_text("#nodes", "all are up")
@@ -240,7 +319,8 @@ class StaleStateTest(BrowserTestCase):
         self.api.call("POST", "logs/archived/records", [{"value": "x"}])
         self.open_page("logs/archived")
         self.wait_for_text("body", "is unavailable")
-        self.assertRegex(self.find_one("body").text, r"(?i)Archive\s+Up to\s+Lag\s+file:///dev/null/a\s+0\s")
+        self.assertRegex(self.find_one("body").text, r"Archive\s+file:///dev/null/a\s+Archived up to .* Lag\s+0\s")
+        self.wait_for_text("#summary", "archive failing")
 
     def test_pager_counts_only_the_logs_that_still_exist(self):
         for log in self.api.call("GET", "logs"):
@@ -268,17 +348,47 @@ class StaleStateTest(BrowserTestCase):
                 os.kill(self.node["pid"], signal.SIGCONT)
             self.wait_for_text(selector, healthy_text)
 
-    def test_no_node_is_called_up_without_a_majority(self):
+    def test_nothing_is_shown_as_current_without_a_majority(self):
         cluster = Cluster("--nodes", 3, "--footprint", "small", port_offset=70)
         self.addCleanup(cluster.close)
-        self.open_page("nodes", cluster.get_node(1))
+        nodes = run_command("cluster", "status", "--directory", cluster.directory)
+        api = ApiClient(nodes[0]["http_address"])
+        self.addCleanup(api.connection.close)
+        api.call("POST", "logs", {"log": "busy", "settings": {"max-bytes": "64MiB"}})
+        api.call("POST", "logs/busy/consumers", {"name": "reader", "from": 0})
+        self.addCleanup(Appender(nodes[0]["http_address"], "busy").close)
+        self.open_page("nodes", nodes[0])
         self.wait_for_text("#nodes", "all are up")
-        for pid in [cluster.get_node(node_id)["pid"] for node_id in (2, 3)]:
-            os.kill(pid, signal.SIGKILL)
+        self.open_page("logs/busy", nodes[0])
+        self.wait_for_text("#summary", "KiB/s")
+        self.wait_for_text("#checkpoints", "reader")
+        self.wait_until(lambda: re.search(AGE_PATTERN, self.find_one("#consumer-rows").text), "no age is shown")
+        for node in nodes[1:]:
+            os.kill(node["pid"], signal.SIGKILL)
 
+        self.wait_for_text("#summary", "no majority")
+        self.assertNotIn("B/s", self.find_one("#summary").text)
+        self.assertNotIn("reader", self.find_one("#checkpoints").text)
+        self.assertNotRegex(self.find_one("#consumer-rows").text, AGE_PATTERN)
+        for card in ("consumers", "forecast", "holders", "decisions"):
+            self.assertRegex(self.find_one(f"#{card} .problem").text, r"Stale, from .* ago\. NO_QUORUM")
+        self.save_screenshot("no-majority")
+
+        self.find_one("#nodes-link").click()
         self.wait_for_text("#nodes", "No controller answers")
         self.assertNotIn("all are up", self.find_one("#nodes").text)
         self.assertEqual(self.find_all("#nodes .node.good"), [])
+        self.wait_for_count("#metadata .node.critical", 2)
+
+        # The log's retention query fails only after 10 s. The serving node is not blamed meanwhile.
+        self.browser.execute_script(TEXT_RECORDER_SCRIPT)
+        self.find_one("#logs-link").click()
+        self.wait_for_text("#logs tbody tr", "no majority: node 2, 3 unreachable")
+        self.wait_for_text("#logs tbody tr", "NO_QUORUM")
+        self.assertNotIn("Any other node serves this page", self.browser.execute_script("return window.shownText"))
+        self.browser.back()
+        self.browser.back()
+        self.wait_for_text("#history", "Red: no leader")
 
 
 class SignInTest(BrowserTestCase):
@@ -290,9 +400,10 @@ class SignInTest(BrowserTestCase):
         cluster = Cluster("--nodes", 1, "--tls", port_offset=50)
         self.addCleanup(cluster.close)
         selector = ("--cluster", cluster.directory)
-        for log_name in ("granted", "private"):
+        for log_name in ("granted", "append-only", "private"):
             run_command("log", "create", log_name, *selector)
         run_command("access", "grant", "alice", "read", "granted", *selector)
+        run_command("access", "grant", "alice", "append", "append-only", *selector)
         [created] = run_command("token", "create", "alice", *selector)
         self.start_browser()
         url = f"https://{cluster.get_node(1)['http_address']}/"
@@ -305,7 +416,12 @@ class SignInTest(BrowserTestCase):
         self.wait_for_text("#logs", "granted")
         self.wait_for_text("#cluster", "alice")
         self.assertNotIn("private", self.find_one("#logs").text)
+        self.browser.get(f"{url}#/logs/granted/records")
+        self.wait_for_text("#record-viewer", "0 records")
+        self.browser.get(f"{url}#/logs/append-only/records")
+        self.wait_for_text("#record-viewer", "ACCESS_DENIED")
         self.browser.get(f"{url}#/logs/private")
+        self.wait_for_text("#history", "ACCESS_DENIED")
         self.wait_for_text("#log-bar", "ACCESS_DENIED")
 
         self.find_one("#sign-out").click()
@@ -331,6 +447,12 @@ new MutationObserver(() => {
   window.hasShownMixture ||= document.getElementById('summary').textContent.includes('4,321')
     && page.textContent.includes('predecessor');
 }).observe(page, {subtree: true, childList: true, characterData: true});
+"""
+
+TEXT_RECORDER_SCRIPT = """
+window.shownText = '';
+new MutationObserver(() => { window.shownText += document.body.textContent; })
+  .observe(document.body, {subtree: true, childList: true, characterData: true});
 """
 
 REQUEST_SCRIPT = """

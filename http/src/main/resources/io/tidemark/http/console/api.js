@@ -2,11 +2,16 @@
 
 const TOKEN_KEY = 'tidemark-token';
 const MAX_ANSWER_MILLIS = 5000;
+const CHECK_INTERVAL_MILLIS = 1000;
+/** The header polls the node, so one that runs is never silent for this long. */
+const MAX_SILENCE_MILLIS = 4000;
+
+let lastAnswerMillis = 0;
 
 /** Dispatches 'unauthenticated' when the node asks for credentials. */
 export const sessionEvents = new EventTarget();
 
-class ApiError extends Error {
+export class ApiError extends Error {
   constructor({ error, message }) {
     super(message);
     this.code = error;
@@ -26,6 +31,7 @@ export function setToken(token) {
 export async function sendRequest(path, signal) {
   const headers = getToken() ? { Authorization: `Bearer ${getToken()}` } : {};
   const response = await fetch(`api/v1/${path}`, { headers, signal });
+  lastAnswerMillis = Date.now();
   if (response.ok) return response;
   const error = new ApiError(await response.json());
   if (response.status === 401) sessionEvents.dispatchEvent(new CustomEvent('unauthenticated', { detail: error }));
@@ -41,7 +47,8 @@ export async function streamLines(path, signal, onObjects) {
   const reader = (await sendRequest(path, signal)).body.pipeThrough(new TextDecoderStream()).getReader();
   let partialLine = '';
   for (let chunk = await reader.read(); !chunk.done; chunk = await reader.read()) {
-    const lines = (partialLine + chunk.value).split('\n');
+    const lines = chunk.value.split('\n');
+    lines[0] = partialLine + lines[0];
     partialLine = lines.pop();
     onObjects(lines.map((line) => JSON.parse(line)));
   }
@@ -53,36 +60,79 @@ export async function fetchLines(path, signal) {
   return objects;
 }
 
+/** Returns the value of a poll, or undefined if it is out of date. */
+export function getCurrentValue({ value, error }) {
+  return error ? undefined : value;
+}
+
 /**
  * Calls loadValue repeatedly until signal aborts, one call at a time and only while the tab is visible. Returns
- * {value, error}, which it keeps current: value is the last success, and error is set while that is out of date.
- * A slow call sets error but is not cancelled, because the node's own error may follow.
+ * {value, error, timeMillis}, which it keeps current: value is the last success, from timeMillis, and error is set while
+ * that is out of date. A slow call sets error but is not cancelled, because the node's own error may follow.
+ * interval is in milliseconds, or a function that returns them.
  */
-export function startPolling(loadValue, intervalMillis, signal, onChange) {
-  const result = { value: undefined, error: undefined };
+export function startPolling(loadValue, interval, signal, onChange) {
+  const getIntervalMillis = typeof interval === 'function' ? interval : () => interval;
+  // Undefined during a call.
+  let nextPollTimer;
+  let isRefreshDue = false;
+  const result = {
+    value: undefined,
+    error: undefined,
+    timeMillis: undefined,
+    refresh() {
+      isRefreshDue = true;
+      if (nextPollTimer) schedulePoll(0);
+    },
+    reset() {
+      updateResult({ value: undefined });
+      result.refresh();
+    },
+  };
+  const updateResult = (changes) => {
+    Object.assign(result, changes);
+    if (!signal.aborted) onChange(result);
+  };
+  const schedulePoll = (delayMillis) => {
+    clearTimeout(nextPollTimer);
+    nextPollTimer = setTimeout(pollOnce, delayMillis);
+  };
   const pollOnce = async () => {
     if (signal.aborted) return;
-    if (!document.hidden) {
-      const timer = setTimeout(() => {
-        result.error ??= new ApiError({
-          error: 'NO_ANSWER',
-          message: `${location.host} has not answered for ${MAX_ANSWER_MILLIS / 1000} s. Any other node serves this page.`,
-        });
-        if (!signal.aborted) onChange(result);
-      }, MAX_ANSWER_MILLIS);
-      try {
-        Object.assign(result, { value: await loadValue(), error: undefined });
-      } catch (error) {
-        result.error = convertError(error);
-        if (result.error.code === 'UNKNOWN_LOG') result.value = undefined;
-      }
-      clearTimeout(timer);
-      if (!signal.aborted) onChange(result);
+    const startMillis = Date.now();
+    if (!result.error && startMillis - result.timeMillis > getIntervalMillis() + MAX_ANSWER_MILLIS) {
+      updateResult({ error: new ApiError({ error: 'PAUSED', message: 'the page was not refreshed while it was hidden.' }) });
     }
-    setTimeout(pollOnce, document.hidden ? 500 : intervalMillis);
+    if (document.hidden) {
+      schedulePoll(500);
+      return;
+    }
+    nextPollTimer = undefined;
+    isRefreshDue = false;
+    const checkTimer = setInterval(() => {
+      if (Date.now() - startMillis >= MAX_ANSWER_MILLIS) updateResult({ error: explainDelay(result.error) });
+    }, CHECK_INTERVAL_MILLIS);
+    let changes;
+    try {
+      changes = { value: await loadValue(), error: undefined, timeMillis: Date.now() };
+    } catch (error) {
+      changes = { error: convertError(error), ...(error.code === 'UNKNOWN_LOG' && { value: undefined }) };
+    }
+    clearInterval(checkTimer);
+    schedulePoll(isRefreshDue ? 0 : getIntervalMillis());
+    updateResult(changes);
   };
-  setTimeout(pollOnce);
+  schedulePoll(0);
   return result;
+}
+
+/** Blames the serving node only if it answers no request at all. */
+function explainDelay(previousError) {
+  if (Date.now() - lastAnswerMillis > MAX_SILENCE_MILLIS) {
+    return new ApiError({ error: 'NO_ANSWER', message: `${location.host} does not answer. Any other node serves this page.` });
+  }
+  return previousError && !['NO_ANSWER', 'UNREACHABLE', 'PAUSED'].includes(previousError.code) ? previousError
+    : new ApiError({ error: 'WAITING', message: `${location.host} is running, and waits for the answers of other nodes.` });
 }
 
 export function convertError(error) {

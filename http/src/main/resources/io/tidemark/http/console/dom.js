@@ -1,5 +1,7 @@
 // Builds and updates elements. Text only ever becomes a text node, so what users wrote is never parsed as markup.
 
+import { formatDuration, formatTime } from './format.js';
+
 function fillElement(element, attributes, children) {
   for (const [name, value] of Object.entries(attributes)) {
     if (value !== false && value != null) element.setAttribute(name, value === true ? '' : value);
@@ -47,17 +49,21 @@ function patchAttributes(oldNode, newNode) {
   }
 }
 
-/** Returns a titled section, and a function that shows the latest value of a poll in it. */
+/**
+ * Returns a titled section, and a function that shows the latest value of a poll in it. renderValue is told whether that
+ * value is current.
+ */
 export function createCard(id, title, ...controls) {
   const problem = createHtml('p', { class: 'problem', role: 'status', hidden: true });
   const body = createHtml('div', { class: 'card-body' }, createNote('Loading…'));
   const element = createHtml('section', { id, class: 'card' },
     createHtml('div', { class: 'card-head' }, createHtml('h2', {}, title), controls), problem, body);
-  const showResult = ({ value, error }, renderValue) => {
+  const showResult = ({ value, error, timeMillis }, renderValue) => {
     problem.hidden = !error;
-    updateChildren(problem, error && `${error.code}: ${error.message}`);
+    updateChildren(problem, error && [value !== undefined && createHtml('strong', { title: formatTime(timeMillis) },
+      `Stale, from ${formatDuration(Math.max(2000, Date.now() - timeMillis))} ago. `), `${error.code}: ${error.message}`]);
     body.classList.toggle('stale', Boolean(error));
-    updateChildren(body, value === undefined ? !error && createNote('Loading…') : renderValue(value));
+    updateChildren(body, value === undefined ? !error && createNote('Loading…') : renderValue(value, !error));
   };
   return { element, body, showResult };
 }

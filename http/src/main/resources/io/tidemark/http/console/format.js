@@ -29,6 +29,12 @@ export function formatDuration(millis) {
   return `${value.toFixed(unit !== 'ms' && value < 10 ? 1 : 0)} ${unit}`;
 }
 
+/** Keeps three significant digits, also below a millisecond. */
+export function formatLatency(millis) {
+  const [unit, unitMillis] = millis >= 1000 ? [millis >= 1e6 ? 'min' : 's', millis >= 1e6 ? 60_000 : 1000] : ['ms', 1];
+  return `${Number((millis / unitMillis).toPrecision(3))} ${unit}`;
+}
+
 /** millis is null for a threshold that is not being approached. */
 export function formatTimeUntil(millis) {
   if (millis == null) return 'not approaching';
@@ -37,6 +43,15 @@ export function formatTimeUntil(millis) {
 
 export function formatTime(epochMillis) {
   return `${new Date(epochMillis).toISOString().slice(0, 19).replace('T', ' ')} UTC`;
+}
+
+export function formatClock(epochMillis) {
+  return new Date(epochMillis).toISOString().slice(11, 19);
+}
+
+/** A producer may give a record any number as its timestamp. */
+export function formatTimestamp(epochMillis) {
+  return new Date(epochMillis).toJSON()?.slice(0, -1).replace('T', ' ') ?? `${epochMillis}`;
 }
 
 export function formatEnum(name) {

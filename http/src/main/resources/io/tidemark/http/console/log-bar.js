@@ -25,7 +25,7 @@ const REPLICAS_TOP = NAME_TOP + 16 * NAME_ROW_COUNT + 36;
 const ROW_HEIGHT = 26;
 const MAX_MAGNIFIED_RECORDS = 200_000;
 
-/** retention, consumers and snapshots are undefined until a majority has answered. */
+/** retention, consumers and snapshots are undefined unless they are current. */
 export function renderLogBar({ status, retention, consumers, snapshots, filterText, width: availableWidth }) {
   const width = Math.max(MIN_WIDTH, availableWidth);
   const height = REPLICAS_TOP + ROW_HEIGHT * status.replicas.length + 22;
@@ -81,7 +81,7 @@ function createLabelLayout(rowCount, maxX) {
 }
 
 function drawRecords(status, retention, { left, right, getX }, height) {
-  const safeLimit = Math.max(status.floor_offset, retention?.safe_limit_offset ?? 0);
+  const safeLimit = Math.max(status.floor_offset, status.archived_offset ?? retention?.safe_limit_offset ?? 0);
   // With no holder the safe limit is the end of the log, which has moved on since it was queried.
   const safeX = getX(retention?.holders.length === 0 ? status.visible_offset : safeLimit);
   const visibleX = getX(status.visible_offset);
@@ -101,7 +101,7 @@ function drawRecords(status, retention, { left, right, getX }, height) {
     drawWatermark(visibleX, 'commit-line'),
     status.visible_offset > status.floor_offset
       && drawText(right, height - 3, 'commit-label', `visible ${formatInteger(status.visible_offset)}`, 'end'),
-    drawCaption(left, safeX, 'releasable-caption', 'can be cut'),
+    drawCaption(left, safeX, 'releasable-caption', status.archived_offset == null ? 'can be cut' : 'archived'),
     retention?.holders.length > 0
       && drawCaption(safeX, visibleX, 'pinned-caption', `${formatSize(retention.holders[0].pinned_bytes)} pinned`));
 }

@@ -17,10 +17,11 @@ export function getSeverity(retention) {
 }
 
 export function describeHolder(holder) {
+  if (holder.type === 'archive') return 'the archive';
   return holder.type === 'snapshot' ? `${holder.exists ? 'newest' : 'missing'} snapshot ${holder.name}`.trim() : holder.name;
 }
 
-export function renderForecast(retention) {
+export function renderForecast(retention, isCurrent) {
   const getPercentage = (bytes) => `${Math.min(100, 100 * bytes / retention.budget_bytes)}%`;
   const thresholds = [
     ['Cut', retention.retain_bytes, retention.millis_until_cut],
@@ -34,24 +35,28 @@ export function renderForecast(retention) {
       createSvg('rect', { class: getSeverity(retention), y: 3, width: getPercentage(retention.used_bytes), height: 14, rx: 3 }),
       thresholds.map(([, bytes]) => createSvg('line', { x1: getPercentage(bytes), x2: getPercentage(bytes), y2: 20 }))),
     createTable(['Action', 'At#', 'When#'],
-      thresholds.map(([action, bytes, millis]) => [action, formatSize(bytes), formatTimeUntil(millis)])),
-    retention.archive && renderArchive(retention.archive),
-    createNote(retention.next_action)];
+      thresholds.map(([action, bytes, millis]) => [action, formatSize(bytes), isCurrent ? formatTimeUntil(millis) : '–'])),
+    isCurrent && createNote(retention.next_action)];
 }
 
-function renderArchive(archive) {
-  return createTable(['Archive', 'Up to#', 'Lag#'],
-    [[createClippedText(archive.uri), formatInteger(archive.archived_offset), formatDuration(archive.lag_millis)]]);
+export function renderArchive(archive, isCurrent) {
+  return [createHtml('code', { class: 'command' }, archive.uri),
+    createTable(['Archived up to#', 'On disks from#', 'Waiting#', 'Lag#'], [[formatInteger(archive.archived_offset),
+      formatInteger(archive.local_floor_offset), formatSize(archive.lag_bytes), isCurrent ? formatDuration(archive.lag_millis) : '–']]),
+    archive.problem && createNote(createBadge('failing', 'critical'), ` ${archive.problem}`)];
 }
 
-export function renderHolders({ holders, retain_bytes: retainBytes }) {
+export function renderHolders({ holders, retain_bytes: retainBytes, archive }, isCurrent) {
   if (holders.length === 0) return createNote('Nothing holds the floor.');
+  if (archive && !archive.problem) {
+    return createNote('The disks are cut up to the archived offset. Consumers that are further behind read from the archive.');
+  }
   // The first holder, and each other one that would still prevent a cut to retain-bytes without it.
-  const blockers = holders.slice(0, MAX_RELEASED_HOLDER_COUNT)
+  const blockers = holders.slice(0, archive ? 1 : MAX_RELEASED_HOLDER_COUNT)
     .filter((holder) => holder.offset === holders[0].offset || holder.pinned_bytes > retainBytes);
   return [
     createTable(['Holder', '', 'Pinned#'], holders.slice(0, MAX_HOLDER_COUNT).map((holder) => [
-      createClippedText(describeHolder(holder)), createTrendBadge(holder.trend), formatSize(holder.pinned_bytes)])),
+      createClippedText(describeHolder(holder)), isCurrent && createTrendBadge(holder.trend), formatSize(holder.pinned_bytes)])),
     blockers.length > 1 && createNote('Releasing only one of these may free nothing.'),
     blockers.map((holder) => [
       createNote(`To release ${describeHolder(holder)}`, holder.owner && ` (owner: ${holder.owner})`, ':'),

@@ -1,32 +1,45 @@
-// The list of logs. Only one page of them is queried, unless the user asks for the fullest of all.
+// The list of logs and partitions. Only one page of them is queried, unless the user asks for the fullest of all.
 
-import { convertError, sendRequest, startPolling, streamLines } from './api.js';
-import { createBadge, createCard, createClippedText, createHtml, createMeter, createNote, createTable } from './dom.js';
-import { formatCount, formatInteger, formatSize, formatTimeUntil } from './format.js';
-import { describeHolder, getSeverity } from './log-panels.js';
+import { sendRequest, startPolling, streamLines } from './api.js';
+import { createCard, createHtml, createNote } from './dom.js';
+import { formatClock, formatCount, formatDuration, formatInteger } from './format.js';
+import { formatListUrl, formatQuery, formatRecordsUrl } from './links.js';
+import { createLogTable } from './log-table.js';
 
 const PAGE_SIZE = 25;
-const REFRESH_MILLIS = 10_000;
+const REFRESH_MILLIS = 4000;
+/** An answer is no longer shown at this age. A log without a majority delays the next ones by up to 10 s. */
+const MAX_ANSWER_AGE_MILLIS = 20_000;
+/** Ranking wakes every idle log, so the time between two rankings grows with their number. */
+const RANKING_MILLIS_PER_LOG = 10;
 const TYPING_DELAY_MILLIS = 200;
 
-export function showLogsPage(page, pageSignal) {
-  const search = createHtml('input', { id: 'log-search', type: 'search', placeholder: 'Search', 'aria-label': 'Search logs' });
-  const order = createHtml('select', { id: 'log-order', 'aria-label': 'Order' },
-    createHtml('option', { value: 'name' }, 'By name'), createHtml('option', { value: 'use' }, 'Fullest first'));
-  const card = createCard('logs', 'Logs', search, order);
+/** parameters has search, order, node, name, and in 'after' the last name of each earlier page. */
+export function showLogsPage(page, parameters, pageSignal) {
+  const [node, name] = ['node', 'name'].map((key) => parameters.get(key) ?? '');
+  const search = createHtml('input',
+    { id: 'log-search', type: 'search', placeholder: 'Search', 'aria-label': 'Search logs', value: parameters.get('search') });
+  const order = createHtml('select', { id: 'log-order', 'aria-label': 'Order' }, createHtml('option', { value: '' }, 'By name'),
+    createHtml('option', { value: 'use', selected: parameters.get('order') === 'use' }, 'Fullest first'));
+  const card = createCard('logs', [name ? `Partitions of ${name}` : 'Logs', node && ` on node ${node}`],
+    name && createHtml('a', { class: 'button', href: formatRecordsUrl(name) }, 'Records'),
+    (node || name) && createHtml('a', { class: 'button', href: formatListUrl() }, 'All logs'), search, order);
   page.replaceChildren(card.element);
 
-  // The last name of each earlier page.
-  let cursors = [];
+  let cursors;
   let controller = new AbortController();
   let typingTimer;
   const loadView = (newCursors) => {
+    if (pageSignal.aborted) return;
     cursors = newCursors;
+    const filter = { search: search.value, node, name };
+    history.replaceState(null, '',
+      formatListUrl([...Object.entries(filter), ['order', order.value], ...cursors.map((cursor) => ['after', cursor])]));
     controller.abort();
     controller = new AbortController();
     const signal = AbortSignal.any([pageSignal, controller.signal]);
-    if (order.value === 'use') showFullestLogs(card, search.value, signal);
-    else showLogsByName(card, search.value, cursors, signal);
+    if (order.value === 'use') showFullestLogs(card, filter, signal);
+    else showLogsByName(card, filter, cursors, signal);
   };
   search.addEventListener('input', () => {
     clearTimeout(typingTimer);
@@ -37,78 +50,104 @@ export function showLogsPage(page, pageSignal) {
     if (target.id === 'next-page') loadView([...cursors, target.dataset.after]);
     if (target.id === 'previous-page') loadView(cursors.slice(0, -1));
   });
-  loadView([]);
+  loadView(parameters.getAll('after'));
   search.focus();
 }
 
-function showLogsByName(card, search, cursors, signal) {
-  const query = new URLSearchParams({ search, after: cursors.at(-1) ?? '', limit: PAGE_SIZE });
-  // By log id, because a name may later belong to another log.
-  const explanations = new Map();
-  const renderPage = ({ logs, firstIndex, totalCount }) => {
-    const endIndex = firstIndex + logs.length;
-    if (totalCount === 0) return createEmptyNote(search);
-    return [createLogTable(logs.map((log) => explanations.get(log.log_id) ?? { log: log.name })),
-      createHtml('div', { class: 'pager' },
-        createNote(logs.length > 0 ? `${formatInteger(firstIndex + 1)}–${formatInteger(endIndex)}` : 'No more',
-          ` of ${formatCount(totalCount, 'log')}`),
-        createHtml('button', { id: 'previous-page', disabled: firstIndex === 0 }, 'Previous'),
-        createHtml('button', { id: 'next-page', disabled: endIndex >= totalCount, 'data-after': logs.at(-1)?.name }, 'Next'))];
-  };
-  startPolling(async () => {
-    const response = await sendRequest(`logs?${query}`, signal);
-    const value = {
-      logs: await response.json(), firstIndex: Number(response.headers.get('x-start-index')),
-      totalCount: Number(response.headers.get('x-total-count')),
-    };
-    const logIds = new Map(value.logs.map((log) => [log.name, log.log_id]));
-    card.showResult({ value }, renderPage);
-    await streamLines(`retention?${query}`, signal, (lines) => {
-      lines.forEach((line) => explanations.set(logIds.get(line.log), line));
-      card.showResult({ value }, renderPage);
-    });
-    return value;
-  }, REFRESH_MILLIS, signal, (result) => card.showResult(result, renderPage));
+/** The list is needed most while the metadata log has no majority. The page's banner then says that it may be outdated. */
+function formatPath(path, selection) {
+  return path + formatQuery({ ...selection, unconfirmed: true });
 }
 
-/** Queries every log once. It is not repeated, because it wakes all idle logs. */
-async function showFullestLogs(card, search, signal) {
+/** Keeps the latest line of each log from one streamed query. A slow log delays neither the list nor its other rows. */
+function createLineCache(path, signal, onChange) {
+  // By log id, because a name may later belong to another log.
+  const entries = new Map();
+  let isLoading = false;
+  return {
+    findLine(log) {
+      const entry = entries.get(log.log_id);
+      return entry && Date.now() - entry.timeMillis < MAX_ANSWER_AGE_MILLIS ? entry.line : undefined;
+    },
+    async loadLines(logs) {
+      if (isLoading || logs.length === 0) return;
+      isLoading = true;
+      try {
+        await streamLines(formatPath(path, { ids: logs.map((log) => log.log_id) }), signal, (lines) => {
+          lines.forEach((line) => entries.set(line.log_id, { line, timeMillis: Date.now() }));
+          onChange();
+        });
+      } catch {
+        // The poll of the list reports the cause.
+        entries.clear();
+      }
+      isLoading = false;
+    },
+  };
+}
+
+/** Polls the logs that getQuery selects, with their health and retention. renderPage gets the list and its rows. */
+function pollLogs(card, getQuery, renderPage, signal) {
+  const showList = () => !signal.aborted && card.showResult(list, (value) => renderPage(value, value.logs.map((log) => (
+    list.error ? { log } : { log, status: statuses.findLine(log), retention: retentions.findLine(log) }))));
+  const statuses = createLineCache('status', signal, showList);
+  const retentions = createLineCache('retention', signal, showList);
+  const list = startPolling(async () => {
+    const response = await sendRequest(formatPath('logs', getQuery()), signal);
+    const logs = await response.json();
+    statuses.loadLines(logs);
+    retentions.loadLines(logs);
+    return {
+      logs, firstIndex: Number(response.headers.get('x-start-index')), totalCount: Number(response.headers.get('x-total-count')),
+    };
+  }, REFRESH_MILLIS, signal, showList);
+  return list;
+}
+
+function showLogsByName(card, filter, cursors, signal) {
+  pollLogs(card, () => ({ ...filter, after: cursors.at(-1) ?? '', limit: PAGE_SIZE }), ({ logs, firstIndex, totalCount }, rows) => {
+    const endIndex = firstIndex + logs.length;
+    if (totalCount === 0) return createEmptyNote(filter);
+    return [createLogTable(rows), createHtml('div', { class: 'pager' },
+      createNote(logs.length > 0 ? `${formatInteger(firstIndex + 1)}–${formatInteger(endIndex)}` : 'No more',
+        ` of ${formatCount(totalCount, filter.name ? 'partition' : 'log')}`),
+      createHtml('button', { id: 'previous-page', disabled: firstIndex === 0 }, 'Previous'),
+      createHtml('button', { id: 'next-page', disabled: endIndex >= totalCount, 'data-after': logs.at(-1)?.name }, 'Next'))];
+  }, signal);
+}
+
+/** All logs are ranked from time to time. The rows of the fullest are refreshed like those of any page. */
+function showFullestLogs(card, filter, signal) {
   const getUse = (line) => (line.error ? Number.MAX_VALUE : line.used_bytes / line.budget_bytes);
   let fullest = [];
-  let queriedCount = 0;
-  const showProgress = (state, error) => card.showResult({ value: fullest, error }, () => [createLogTable(fullest),
-    createHtml('div', { class: 'pager' }, createNote(`${state} ${formatCount(queriedCount, 'log')}`))]);
-  try {
-    await streamLines(`retention?${new URLSearchParams({ search })}`, signal, (lines) => {
+  let rankedCount = 0;
+  let rankedMillis;
+  const getIntervalMillis = () => Math.max(REFRESH_MILLIS, RANKING_MILLIS_PER_LOG * rankedCount);
+  const getIds = () => fullest.map((line) => line.log_id);
+  const getQuery = () => (fullest.length > 0 ? { ids: getIds() } : { limit: 0 });
+  const list = pollLogs(card, getQuery, (_, rows) => {
+    if (rankedMillis && rankedCount === 0) return createEmptyNote(filter);
+    const getRowUse = (row) => getUse(row.retention ?? fullest.find((line) => line.log_id === row.log.log_id) ?? { error: true });
+    return [createLogTable(rows.sort((left, right) => getRowUse(right) - getRowUse(left))),
+      createHtml('div', { class: 'pager' }, createNote(rankedMillis
+        ? `As of ${formatClock(rankedMillis)} UTC, the fullest of ${formatCount(rankedCount, 'log')}; ranked every `
+          + formatDuration(getIntervalMillis())
+        : `Ranking: ${formatCount(rankedCount, 'log')} so far`))];
+  }, signal);
+  startPolling(async () => {
+    let candidates = [];
+    let queriedCount = 0;
+    await streamLines(formatPath('retention', filter), signal, (lines) => {
       queriedCount += lines.length;
-      fullest = [...fullest, ...lines].sort((left, right) => getUse(right) - getUse(left)).slice(0, PAGE_SIZE);
-      showProgress('Querying:');
+      candidates = [...candidates, ...lines].sort((left, right) => getUse(right) - getUse(left)).slice(0, PAGE_SIZE);
+      if (!rankedMillis) [fullest, rankedCount] = [candidates, queriedCount];
     });
-    showProgress(`As of ${new Date().toLocaleTimeString()}, the fullest of`);
-  } catch (error) {
-    if (!signal.aborted) showProgress('Stopped after', convertError(error));
-  }
+    [fullest, rankedCount, rankedMillis] = [candidates, queriedCount, Date.now()];
+    list.refresh();
+  }, getIntervalMillis, signal, () => {});
 }
 
-function createEmptyNote(search) {
-  return search ? createNote('No log matches.')
+function createEmptyNote(filter) {
+  return Object.values(filter).some(Boolean) ? createNote('No log matches.')
     : createNote('There is no log yet. Create one with ', createHtml('code', {}, 'tidemark log create NAME'), '.');
-}
-
-function createLogTable(lines) {
-  return createTable(['Log', 'Budget use', 'Used#', 'Budget#', 'Appending#', 'Floor held by', 'Refusal'],
-    lines.map((line) => [createHtml('a', { href: `#/logs/${line.log}` }, createClippedText(line.log)),
-      ...createRetentionCells(line)]));
-}
-
-function createRetentionCells(line) {
-  if (line.error || !line.holders) {
-    return [line.error && createBadge(line.error, 'critical'), '', '', '', createClippedText(line.message ?? ''), ''];
-  }
-  const severity = getSeverity(line);
-  const refusal = line.refusing_appends ? 'refusing appends' : formatTimeUntil(line.millis_until_refusal);
-  return [createMeter(line.used_bytes / line.budget_bytes, severity), formatSize(line.used_bytes),
-    formatSize(line.budget_bytes), `${formatSize(line.append_bytes_per_second)}/s`,
-    line.holders.length > 0 ? createClippedText(describeHolder(line.holders[0])) : '–',
-    severity === 'good' ? createHtml('span', { class: 'muted' }, refusal) : createBadge(refusal, severity)];
 }

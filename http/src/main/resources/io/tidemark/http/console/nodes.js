@@ -1,10 +1,13 @@
 // Nodes by rack: those of the cluster, and those of one log.
 
 import { fetchJson, startPolling } from './api.js';
-import { createCard, createClippedText, createHtml, createMeter, createNote, createTable } from './dom.js';
-import { formatCount, formatEnum, formatSize, formatTimeUntil } from './format.js';
+import { createBadge, createCard, createClippedText, createHtml, createMeter, createNote, createTable } from './dom.js';
+import { formatCount, formatDuration, formatEnum, formatInteger, formatSize, formatTimeUntil } from './format.js';
+import { createNodeLink, formatListUrl } from './links.js';
 
 const MAX_MOVE_COUNT = 100;
+const MAX_OUTAGE_COUNT = 10;
+const STALE_PROXY_MILLIS = 2000;
 const ROLE_NAMES = { learner: 'learner', read_replica: 'read-only', none: 'no member' };
 
 export function getReplicaSeverity(replica) {
@@ -27,10 +30,10 @@ function renderRacks(nodes, renderNode) {
 
 export function renderReplicasByRack(status) {
   const describeReplica = (replica) => (getReplicaSeverity(replica) === 'good'
-    ? describeRole(replica, status) || 'follower' : formatEnum(replica.state));
+    ? describeRole(replica, status) || (status.leader_id ? 'follower' : 'no leader') : formatEnum(replica.state));
   return [
-    renderRacks(status.replicas, (replica) => createHtml('div',
-      { class: `node ${getReplicaSeverity(replica)}`, title: replica.address },
+    renderRacks(status.replicas, (replica) => createHtml('a',
+      { class: `node ${getReplicaSeverity(replica)}`, title: replica.address, href: formatListUrl({ node: replica.node_id }) },
       `node ${replica.node_id}`, createHtml('small', {}, describeReplica(replica)))),
     `${status.membership?.voters}` !== `${status.membership?.target_voters}` && createNote(
       `Moving to nodes ${status.membership.target_voters.join(', ')}: ${formatSize(status.membership.remaining_bytes)} to copy`,
@@ -39,13 +42,45 @@ export function renderReplicasByRack(status) {
       .map((replica) => createNote(`node ${replica.node_id}: ${replica.waiting_for ?? replica.problem}`))];
 }
 
+/** Returns the banner of every page. nodes is undefined unless it is current. */
+export function renderOutages(nodes) {
+  if (!nodes) return null;
+  if (!nodes[0].confirmed) {
+    return createHtml('p', { class: 'alert critical' }, createHtml('strong', {}, 'No controller answers. '),
+      'The ', createHtml('a', { href: '#/nodes' }, 'metadata log'), ' has no leader, or this node is cut off, so the lists of logs and ',
+      'nodes may be outdated. Logs that have their own majority keep working.');
+  }
+  const downNodes = nodes.filter((node) => node.up === false);
+  return downNodes.length > 0 && createHtml('p', { class: 'alert warning' },
+    createHtml('strong', {}, `${formatCount(downNodes.length, 'node')} down. `), 'See the logs on ',
+    downNodes.slice(0, MAX_OUTAGE_COUNT).map((node, index) => [index > 0 && ', ', createNodeLink(node.node_id)]),
+    downNodes.length > MAX_OUTAGE_COUNT && ' and others', '.');
+}
+
+/** Returns a function that shows a result of the poll of nodes. */
 export function showNodesPage(page, signal) {
   const nodes = createCard('nodes', 'Nodes by rack');
+  const metadata = createCard('metadata', 'Replicas of the metadata log');
+  const proxies = createCard('proxies', 'Read proxies');
   const moves = createCard('moves', 'Moves');
-  page.replaceChildren(nodes.element, moves.element);
-  startPolling(() => fetchJson('nodes', signal), 2000, signal,
-    (result) => nodes.showResult(result, (value) => renderNodes(value, Boolean(result.error))));
+  page.replaceChildren(nodes.element, metadata.element, proxies.element, moves.element);
+  // These replicas are asked directly, so they show which nodes answer while there is no controller.
+  startPolling(() => fetchJson('logs/tidemark.metadata', signal), 2000, signal, (result) => {
+    metadata.element.hidden = result.error?.code === 'ACCESS_DENIED';
+    metadata.showResult(result, renderReplicasByRack);
+  });
+  startPolling(() => fetchJson('proxies', signal), 2000, signal, (result) => proxies.showResult(result, renderProxies));
   startPolling(() => fetchJson('moves', signal), 2000, signal, (result) => moves.showResult(result, renderMoves));
+  return (result) => nodes.showResult(result, (value, isCurrent) => renderNodes(value, !isCurrent));
+}
+
+function renderProxies(proxies, isCurrent) {
+  if (proxies.length === 0) return createNote('No read proxy is running. Readers connect to the replicas.');
+  const createStateBadge = (proxy) => (proxy.staleness_millis < STALE_PROXY_MILLIS ? createBadge('current', 'good')
+    : createBadge(`has not heard of a log for ${formatDuration(proxy.staleness_millis)}`, 'warning'));
+  return createTable(['Address', 'Rack', 'State', 'Readers#', 'Lag, records#', 'HTTP', 'Kafka'], proxies.map((proxy) => [
+    proxy.address, createClippedText(proxy.rack), isCurrent && createStateBadge(proxy), formatInteger(proxy.reader_count),
+    formatInteger(proxy.lag_records), proxy.http_address ?? '–', proxy.kafka_address ?? '–']));
 }
 
 function renderNodes(allNodes, isStale) {
@@ -59,12 +94,16 @@ function renderNodes(allNodes, isStale) {
 
 function renderNode(node, isCurrent) {
   const operatingSeverity = isCurrent && node.state === 'active' ? 'good' : 'warning';
+  const activity = isCurrent
+    ? `leads ${formatInteger(node.leader_count)}, ${formatSize(node.leader_bytes_per_second)}/s` : 'state unknown';
   const outage = node.repair_at_millis
     ? `down; repair ${formatTimeUntil(Math.max(0, node.repair_at_millis - Date.now()))}` : 'down';
-  return createHtml('div', { class: `node ${node.up ? operatingSeverity : 'critical'}`, title: node.address },
+  return createHtml('a',
+    { class: `node ${node.up ? operatingSeverity : 'critical'}`, title: node.address, href: formatListUrl({ node: node.node_id }) },
     createHtml('strong', {}, `node ${node.node_id}`), node.controller && ' controller',
     node.state !== 'active' && ` ${node.state}`,
-    createHtml('small', {}, node.up ? `${formatCount(node.replica_count, 'replica')}, leads ${node.leader_count ?? '–'}` : outage),
+    createHtml('small', {}, formatCount(node.replica_count, 'replica')),
+    createHtml('small', {}, node.up ? activity : outage),
     createMeter(node.used_bytes / Math.max(1, node.capacity_bytes), 'good'),
     createHtml('small', {}, `${node.confirmed ? formatSize(node.used_bytes) : '–'} of ${formatSize(node.capacity_bytes)}`));
 }
