@@ -104,6 +104,8 @@
 | [178 Cost per record](178-cost-per-record.md) | Wakeups against bytes; the interval of `coalescing=always` |
 | [186 The controller's event loop](186-controller-event-loop.md) | Its cost at 1,000 nodes, deferred reports, and the size of the catalog |
 | [187 Split votes at scale](187-split-votes-at-scale.md) | Why a few of thousands of elections took another timeout |
+| [230 The history of a log](230-log-history.md) | Who records the charts' points, and how their memory is bounded |
+| [231 Wrong diagnoses in the console](231-console-diagnoses.md) | Stale figures, consumers' trends and the rate after a restart |
 | [166 Session window](166-session-window.md) | 32 batches of equal size, in place of one large batch per round trip |
 | [167 Prompt overload errors](167-prompt-overload.md) | Telling a sustained excess from a bulk load and from an outage |
 | [168 Elections on thin links](168-elections-on-thin-links.md) | An earlier control connection, and a leader that spares its own links |

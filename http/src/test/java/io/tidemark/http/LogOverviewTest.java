@@ -23,8 +23,10 @@ class LogOverviewTest {
   void selectsPartitionsInNumericOrder() {
     api.send("POST", "logs", "{'log':'numbered','partitions':12,'settings':{'max-bytes':'8MiB'}}").assertSuccess();
     api.createLog("numbered-other");
-    assertThat(listNames("name=numbered")).isEqualTo(IntStream.range(0, 12).mapToObj(index -> "numbered:" + index).toList());
-    assertThat(listNames("search=numbered&after=numbered:9")).containsExactly("numbered:10", "numbered:11", "numbered-other");
+    assertThat(listNames("name=numbered"))
+        .isEqualTo(IntStream.range(0, 12).mapToObj(index -> "numbered:" + index).toList());
+    assertThat(listNames("search=numbered&after=numbered:9")).containsExactly("numbered:10", "numbered:11",
+        "numbered-other");
   }
 
   @Test
