@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 public final class RetentionExplainer {
   private static final long CURRENT_LAG_MILLIS = 2_000;
   private static final long STALLED_AFTER_MILLIS = 15_000;
-  /** A longer gap between two checkpoints is taken for an outage or an idle log, and not for the consumer's interval. */
+  /** A longer gap between two checkpoints is taken for an outage or an idle log, not for the consumer's interval. */
   private static final long MAX_CHECKPOINT_INTERVAL_MILLIS = 300_000;
   /** Assumed until the first checkpoint. With the tolerance, it covers the 60 s of Kafka Connect. */
   private static final long DEFAULT_CHECKPOINT_INTERVAL_MILLIS = 45_000;
@@ -162,7 +162,7 @@ public final class RetentionExplainer {
         listCommands(limit));
   }
 
-  /** The lag grows between any two checkpoints, so a consumer is judged as of its last one until the next is overdue. */
+  /** The lag grows between checkpoints, so a consumer is judged as of its last one until the next is overdue. */
   private Trend classifyTrend(ConsumerRecord consumer) {
     ConsumerRecord.Progress current = consumer.current();
     if (current.offset() >= extent.getEndOffset()) {
