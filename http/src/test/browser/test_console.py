@@ -182,12 +182,12 @@ class ConsoleTest(BrowserTestCase):
         self.find_one("#older-records").click()
         self.wait_for_text("#record-viewer tbody tr", "v20.")
         self.assertIn(f"{first_offset + 20:,}", self.find_one("#record-viewer tbody tr").text)
-        self.search_records(from_offset=str(first_offset + 118))
+        self.search_records(from_offset=f"{first_offset + 118:,}")
         self.wait_for_text("#record-viewer .pager", "2 records")
         self.search_records(key="key 7")
         self.wait_for_text("#record-viewer .pager", "3 records with this key")
 
-        start_time = datetime.datetime.now(datetime.timezone.utc).isoformat(timespec="milliseconds")
+        start_time = datetime.datetime.now(datetime.timezone.utc).strftime("%Y-%m-%d %H:%M:%S.%f")
         self.api.call("POST", "logs/viewed/records", [
             {"key": MARKUP, "value": MARKUP, "headers": [{"name": "<b>", "value": MARKUP}]}, {"value_base64": "//4="}])
         self.search_records(from_time=start_time)

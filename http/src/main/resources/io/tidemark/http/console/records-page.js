@@ -10,7 +10,7 @@ const PREVIEW_LENGTH = 300;
 const MAX_FIELD_LENGTH = 100_000;
 /** A page ends early once its values are this long together. */
 const MAX_PAGE_LENGTH = 8 << 20;
-const FIELDS = [['from', 'From offset', 'latest', 18], ['from_time', 'or from time', '10m, or 2030-01-31T08:00:00Z', 28],
+const FIELDS = [['from', 'From offset', 'latest', 18], ['from_time', 'or from time', '10m, or 2030-01-31 08:00 UTC', 28],
   ['key', 'Key', 'any', 28]];
 
 export function showRecordsPage(page, logName, parameters, signal) {
@@ -60,8 +60,10 @@ async function readPage(logName, parameters, signal, tableBody, pager) {
   const path = `logs/${encodeURIComponent(logName)}`;
   const status = await fetchStatus(path, signal);
   const getPageStart = (endOffset) => Math.max(status.floor_offset, endOffset - PAGE_SIZE);
-  const [key, local, fromTime] = ['key', 'local', 'from_time'].map((name) => parameters.get(name) ?? '');
-  const from = parameters.get('from') ?? (status && !key && !fromTime ? getPageStart(status.visible_offset) : '');
+  const [key, local] = ['key', 'local'].map((name) => parameters.get(name) ?? '');
+  // Offsets and times may be pasted as the console shows them: with commas, and in UTC without a zone.
+  const fromTime = (parameters.get('from_time') ?? '').trim().replace(/(^[\d-]+[T ][\d:.]+)( UTC)?$/, '$1Z');
+  const from = parameters.get('from')?.replaceAll(',', '') ?? (status && !key && !fromTime ? getPageStart(status.visible_offset) : '');
   // The viewer shows what is stored now, so it needs no position token for an offset above a restore.
   const query = formatQuery({
     from, from_time: fromTime, key, local, limit: PAGE_SIZE, progress: status ? 'true' : '', force: from === '' ? '' : 'true',
