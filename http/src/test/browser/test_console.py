@@ -10,6 +10,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 import sys
 import threading
 import unittest
@@ -86,7 +87,7 @@ class ConsoleTest(BrowserTestCase):
     def get_x(self, selector, attribute="x1"):
         return float(self.find_one(selector).get_attribute(attribute))
 
-    def test_bar_draws_every_watermark_in_order_and_stays_live(self):
+    def test_log_page_draws_every_watermark_in_order_and_stays_live(self):
         self.open_page("logs/payments")
         self.wait_for_count("#checkpoints .tick", CONSUMER_COUNT)
         self.wait_for_count("#snapshots .snapshot", 3)
@@ -483,5 +484,15 @@ class OtherOriginHandler(http.server.BaseHTTPRequestHandler):
         pass
 
 
+def run_classes(*class_names):
+    """Runs each test class in a process of its own, all at once, and returns whether all passed."""
+    processes = [subprocess.Popen([sys.executable, __file__, name]) for name in class_names]
+    return not any([process.wait() for process in processes])
+
+
 if __name__ == "__main__":
-    unittest.main()
+    if len(sys.argv) > 1:
+        unittest.main()
+    # The other classes have small clusters and mostly wait, so they fit on two cores together.
+    other_names = [cls.__name__ for cls in BrowserTestCase.__subclasses__() if cls is not ConsoleTest]
+    sys.exit(0 if all([run_classes(ConsoleTest.__name__), run_classes(*other_names)]) else 1)

@@ -43,7 +43,7 @@ public final class LatencyHistogram {
       rank -= counts[index];
     }
     double lowerNanos = index == 0 ? 0 : 1e9 * getUpperBoundSeconds(index - 1);
-    double upperNanos = Math.min(maxNanos, 1e9 * getUpperBoundSeconds(index));
+    double upperNanos = Math.min((double) maxNanos, 1e9 * getUpperBoundSeconds(index));
     return new HistoryPoint.Latency(totalCount, sumNanos / totalCount / 1000,
         (long) (lowerNanos + (upperNanos - lowerNanos) * rank / counts[index]) / 1000, maxNanos / 1000);
   }
