@@ -16,8 +16,8 @@ import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Bytes of a file that were inverted. */
-record FileDamage(Path file, long position, byte[] damagedBytes) {
+/** Bytes of a file that were inverted, and the records of shared segments that depend on them. */
+record FileDamage(Path file, long position, byte[] damagedBytes, List<SharedRecord> sharedRecords) {
   private static final int DAMAGED_BYTE_COUNT = 8;
   private static final int MAX_ATTEMPT_COUNT = 10_000;
 
@@ -39,30 +39,30 @@ record FileDamage(Path file, long position, byte[] damagedBytes) {
       long position = random.nextLong(Files.size(file) - DAMAGED_BYTE_COUNT);
       byte[] bytes = readBytes(file, position);
       if (!Arrays.equals(bytes, new byte[DAMAGED_BYTE_COUNT])) {
+        List<SharedRecord> sharedRecords = SharedRecord.findDependentRecords(file, position, position + bytes.length);
         for (int index = 0; index < bytes.length; index++) {
           bytes[index] = (byte) ~bytes[index];
         }
         try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
           channel.write(ByteBuffer.wrap(bytes), position);
         }
-        return new FileDamage(file, position, bytes);
+        return new FileDamage(file, position, bytes, sharedRecords);
       }
     }
     throw new IOException("found only zeros in " + files);
   }
 
   /**
-   * Returns whether an active node no longer depends on the damaged bytes. A repair of a shared entry writes its
-   * log's own segment, and the epochs matter only to the next start; any other file has to be rewritten or deleted.
+   * Returns whether an active node no longer depends on the damaged bytes. The file has to be rewritten or deleted,
+   * except that a repair of a shared entry writes another file.
    */
   boolean isRepaired() {
-    if (file.resolveSibling("").endsWith("shared") || getType(file).equals("shared-epochs")) {
-      return true;
-    }
     try {
-      return !Arrays.equals(readBytes(file, position), damagedBytes);
+      return !Arrays.equals(readBytes(file, position), damagedBytes)
+          || SharedRecord.isSharedFile(file) && SharedRecord.areReplaced(sharedRecords);
     } catch (NoSuchFileException _) {
-      return true;
+      // A running node may also have deleted another file while it was examined.
+      return Files.notExists(file);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

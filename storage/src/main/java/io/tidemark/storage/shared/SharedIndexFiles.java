@@ -3,7 +3,9 @@ package io.tidemark.storage.shared;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
+import io.tidemark.storage.io.BlockWriter;
 import io.tidemark.storage.io.FileFormat;
 import io.tidemark.storage.io.StorageContext;
 import java.io.IOException;
@@ -80,18 +82,29 @@ public record SharedIndexFiles(StorageContext context) {
   private List<FoundSegment> findSegments(List<Path> paths) throws IOException {
     List<FoundSegment> found = new ArrayList<>();
     for (Path path : paths) {
-      Optional<SharedSegment.Header> header;
       try (FileHandle file = context.fileSystem().openFile(path, OpenOption.WRITE, OpenOption.DIRECT)) {
-        header = SharedSegment.HEADER_FORMAT.readBlock(file, 0, path);
+        Optional<SharedSegment.Header> header = SharedSegment.HEADER_FORMAT.readBlock(file, 0, path);
+        // After a power loss, the index can be that of the file's previous use.
+        Optional<StoredIndex> index = FORMAT.readFile(context.fileSystem(), getIndexPath(path))
+            .filter(stored -> header.isEmpty() || stored.header().equals(header.get()));
+        if (header.isEmpty() && index.isPresent()) {
+          restoreHeader(file, index.get().header());
+        }
+        header.or(() -> index.map(StoredIndex::header))
+            .ifPresent(valid -> found.add(new FoundSegment(new SharedSegment(path, valid), index)));
       }
-      // After a power loss, the index can be that of the file's previous use.
-      Optional<StoredIndex> index = FORMAT.readFile(context.fileSystem(), getIndexPath(path))
-          .filter(stored -> header.isEmpty() || stored.header().equals(header.get()));
-      header.or(() -> index.map(StoredIndex::header))
-          .ifPresent(valid -> found.add(new FoundSegment(new SharedSegment(path, valid), index)));
     }
     found.sort(Comparator.comparingLong(candidate -> candidate.segment().header.sequence()));
     return found;
+  }
+
+  /** Otherwise the index would hold the only copy of the salt, without which no record of the segment is valid. */
+  private void restoreHeader(FileHandle file, SharedSegment.Header header) throws IOException {
+    if (file.getSize() >= FileSystem.BLOCK_BYTES) {
+      BlockWriter.createForRepair(file, context.allocator(), 0, () -> {}).overwriteBytes(
+          List.of(ByteBuffer.wrap(SharedSegment.HEADER_FORMAT.encodePadded(header, SharedSegment.HEADER_BYTES))));
+      file.flush();
+    }
   }
 
   /** A torn write ends the segment. If damage does, the restart rules and repairs cover the loss. */

@@ -1,5 +1,6 @@
 package io.tidemark.storage.write;
 
+import io.tidemark.core.log.LogTail;
 import io.tidemark.storage.shared.SharedEpochs;
 import io.tidemark.storage.shared.SharedLogIndex;
 import java.util.Optional;
@@ -67,13 +68,14 @@ public final class EpochPlanner {
     }));
   }
 
-  /** Returns the operation that must precede a truncation to {@code bytePosition}, if that removes shared entries. */
-  Optional<WriteOperation> planTruncation(long bytePosition) {
+  /** Returns the operation that must precede a truncation to {@code tail}, if that removes shared entries. */
+  Optional<WriteOperation> planTruncation(LogTail tail) {
+    long bytePosition = tail.bytePosition();
     if (Math.max(sharedEndPosition, index.findLoggedEndPosition(epochs)) <= bytePosition) {
       return Optional.empty();
     }
     endOpenEpoch(epochs.closeAt(bytePosition), bytePosition);
-    return Optional.of(new WriteOperation.CloseEpochs(epochs));
+    return Optional.of(new WriteOperation.CloseEpochs(epochs, tail));
   }
 
   /** A new generation has no epochs. */

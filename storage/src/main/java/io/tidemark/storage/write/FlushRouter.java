@@ -93,7 +93,7 @@ public final class FlushRouter implements Closeable {
       return;
     }
     if (operation instanceof WriteOperation.Truncate(LogTail tail)) {
-      epochs.planTruncation(tail.bytePosition()).ifPresent(unflushed::add);
+      epochs.planTruncation(tail).ifPresent(unflushed::add);
     } else if (operation instanceof WriteOperation.Install) {
       epochs.recordInstallation();
     }

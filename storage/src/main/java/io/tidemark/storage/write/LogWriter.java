@@ -8,6 +8,9 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.storage.fs.AsyncWriter;
 import io.tidemark.storage.fs.DiskFullException;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
+import io.tidemark.storage.io.BlockWriter;
 import io.tidemark.storage.io.Blocks;
 import io.tidemark.storage.io.MirroredFile;
 import io.tidemark.storage.io.StorageContext;
@@ -24,6 +27,7 @@ import io.tidemark.storage.segment.SparePool;
 import io.tidemark.storage.shared.SharedEpochs;
 import java.io.Closeable;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -112,8 +116,9 @@ public final class LogWriter implements Closeable {
           flushGroup();
           hardStateFile.writeValue(hardState);
         }
-        case WriteOperation.CloseEpochs(SharedEpochs epochs) -> {
-          flushGroup();
+        case WriteOperation.CloseEpochs(SharedEpochs epochs, LogTail newTail) -> {
+          finishSegment();
+          eraseHeaderAfter(newTail);
           epochs.updateFile(context.fileSystem(), directory.getPath());
         }
         case WriteOperation.OpenEpoch opening -> openEpoch(opening);
@@ -187,6 +192,26 @@ public final class LogWriter implements Closeable {
       scope.postCallback(() -> writeBack.onDone().accept(null));
     } catch (DiskFullException e) {
       scope.postCallback(() -> writeBack.onDone().accept(e));
+    }
+  }
+
+  /**
+   * Durably invalidates the entry after {@code newTail} in the log's own segment. Closing the epochs then removes its
+   * shared copy, so a crash leaves either all truncated entries or none.
+   */
+  private void eraseHeaderAfter(LogTail newTail) throws IOException {
+    Segment segment = directory.findSegment(newTail.getIndex() + 1);
+    if (segment == null) {
+      return;
+    }
+    long position = segment.getFilePosition(newTail);
+    try (FileHandle file =
+        context.fileSystem().openFile(directory.getPath(segment), OpenOption.WRITE, OpenOption.DIRECT)) {
+      if (position + EntryHeader.BYTES <= file.getSize()) {
+        new BlockWriter(file, context.allocator(), position)
+            .overwriteBytes(List.of(ByteBuffer.allocate(EntryHeader.BYTES)));
+        file.flush();
+      }
     }
   }
 

@@ -31,7 +31,8 @@ public sealed interface WriteOperation {
 
   record SaveHardState(HardState hardState) implements WriteOperation {}
 
-  record CloseEpochs(SharedEpochs epochs) implements WriteOperation {}
+  /** Precedes a {@link Truncate} to {@code tail} that removes shared entries. */
+  record CloseEpochs(SharedEpochs epochs, LogTail tail) implements WriteOperation {}
 
   /** Like {@link CloseEpochs}, but optional: {@code onDone} receives false if the disk is full. */
   record OpenEpoch(SharedEpochs epochs, Consumer<Boolean> onDone) implements WriteOperation {}

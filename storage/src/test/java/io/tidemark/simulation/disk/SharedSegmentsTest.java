@@ -216,6 +216,20 @@ class SharedSegmentsTest {
   }
 
   @Test
+  void restoresDamagedHeaderFromTheIndexFile() throws IOException {
+    List<Entry> entries = fixture.appendSegments(LogTail.START, 2, 12, PAYLOAD_BYTES);
+    fixture.disk.killProcess();
+    fixture.disk.flipBit(fixture.listFiles(".shared").getFirst(), 20);
+    fixture.restartProcess();
+    fixture.disk.killProcess();
+    fixture.disk.delete(fixture.listFiles(".locations").getFirst());
+
+    fixture.restartProcess();
+
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
   void reportsAndRepairsDamagedSharedEntry() {
     List<Entry> entries = fixture.appendSegments(LogTail.START, 2, ENTRY_COUNT, PAYLOAD_BYTES);
     fixture.disk.flipBit(fixture.listFiles(".shared").getFirst(), PAYLOAD_BYTES / 2);

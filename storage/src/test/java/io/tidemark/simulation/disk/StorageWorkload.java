@@ -153,10 +153,7 @@ final class StorageWorkload {
     // Until its flush, a truncation may leave some entries of the segment that it shortens, but none of a later one.
     long sameSegmentCount = state.getEntries(lastIndex, state.getTail().getIndex()).stream()
         .takeWhile(entry -> !entry.header().startsSegment()).count();
-    // Shared entries are removed first, so any of them can end the log.
-    long maxIndex =
-        fixture.sharesFlushes() ? state.getTail().getIndex() : lastIndex + Math.max(0, sameSegmentCount - 1);
-    for (long index = maxIndex; index >= lastIndex; index--) {
+    for (long index = lastIndex + Math.max(0, sameSegmentCount - 1); index >= lastIndex; index--) {
       states.add(new State(state.hardState, state.base, state.getEntries(state.base.getIndex(), index)));
     }
     fixture.store.truncateAfter(states.getLast().getTail());
