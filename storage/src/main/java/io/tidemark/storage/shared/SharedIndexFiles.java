@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +43,7 @@ public record SharedIndexFiles(StorageContext context) {
    */
   public void scanFiles(List<Path> paths, LongFunction<@Nullable SharedLogIndex> findIndex) throws IOException {
     for (FoundSegment found : findSegments(paths)) {
-      scanSegment(found.segment(), findIndex);
+      scanSegment(found.segment(), findIndex, false);
     }
   }
 
@@ -55,7 +56,7 @@ public record SharedIndexFiles(StorageContext context) {
       if (found.index().isPresent()) {
         found.index().get().runs().forEach(run -> addRun(segment, run, findIndex.apply(run.logId())));
       } else {
-        scanSegment(segment, findIndex);
+        scanSegment(segment, findIndex, true);
         writeIndex(segment);
       }
       segments.add(segment);
@@ -107,20 +108,29 @@ public record SharedIndexFiles(StorageContext context) {
     }
   }
 
-  /** A torn write ends the segment. If damage does, the restart rules and repairs cover the loss. */
-  private void scanSegment(SharedSegment segment, LongFunction<@Nullable SharedLogIndex> findIndex) throws IOException {
+  /**
+   * With {@code skipsDamage}, an invalid record leaves a gap only in its own log. Recovery ends that log there, or a
+   * repair fills the gap.
+   */
+  private void scanSegment(SharedSegment segment, LongFunction<@Nullable SharedLogIndex> findIndex, boolean skipsDamage)
+      throws IOException {
     try (FileHandle file = context.fileSystem().openFile(segment.path, OpenOption.WRITE)) {
       // A killed process may have left writes that are visible but not durable.
       file.flush();
     }
     try (var reader = new SharedSegmentReader(context, segment)) {
-      int position = SharedSegment.HEADER_BYTES;
-      for (var logged = reader.readRecord(position); logged != null; logged = reader.readRecord(position)) {
+      for (OptionalInt next = OptionalInt.of(SharedSegment.HEADER_BYTES); next.isPresent();) {
+        int position = next.getAsInt();
+        SharedSegmentReader.LoggedEntry logged = reader.readRecord(position);
+        if (logged == null) {
+          next = skipsDamage ? reader.findNextRecord(position) : OptionalInt.empty();
+          continue;
+        }
         SharedLogIndex index = findIndex.apply(logged.logId());
         if (index != null) {
           index.addEntry(segment, logged.epoch(), logged.entry().header(), position);
         }
-        position += SharedSegment.RECORD_PREFIX_BYTES + logged.entry().getSize();
+        next = OptionalInt.of(position + SharedSegment.RECORD_PREFIX_BYTES + logged.entry().getSize());
       }
     }
   }

@@ -17,6 +17,7 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,8 @@ final class SharedSegmentReader implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedSegmentReader.class);
   /** Skipping a longer gap between two records is faster than reading it. */
   private static final int MAX_GAP_BYTES = 32 << 10;
+  /** Every start searches this far beyond the last record of the last segment. Quiet logs have far smaller entries. */
+  private static final int MAX_DAMAGED_BYTES = 256 << 10;
 
   /** {@code entry} is valid until the next read. */
   record LoggedEntry(long logId, int epoch, Entry entry) {}
@@ -128,6 +131,19 @@ final class SharedSegmentReader implements Closeable {
     return decodeRecord(position);
   }
 
+  /**
+   * Returns the first position after {@code damagedPosition}, and within {@link #MAX_DAMAGED_BYTES}, at which the
+   * prefix of a record of this segment starts.
+   */
+  OptionalInt findNextRecord(int damagedPosition) throws IOException {
+    int checkedBytes = SharedSegment.RECORD_PREFIX_BYTES + Integer.BYTES;
+    long endPosition = (long) damagedPosition + MAX_DAMAGED_BYTES + checkedBytes;
+    fillBuffer(damagedPosition, endPosition, endPosition);
+    return IntStream.rangeClosed(damagedPosition + 1, damagedPosition + MAX_DAMAGED_BYTES)
+        .takeWhile(position -> isBuffered(position, position + checkedBytes))
+        .filter(position -> hasValidPrefix((int) (position - bufferPosition))).findFirst();
+  }
+
   @Override
   public void close() throws IOException {
     releaseBuffer();
@@ -152,10 +168,14 @@ final class SharedSegmentReader implements Closeable {
     } catch (MalformedDataException _) {
       return null;
     }
-    long logId = buffer.getLong(start);
-    int epoch = buffer.getInt(start + Long.BYTES);
-    return buffer.getInt(start + Long.BYTES + Integer.BYTES) == segment.computeChecksum(logId, epoch,
-        entry.frame().getInt(0)) ? new LoggedEntry(logId, epoch, entry) : null;
+    return hasValidPrefix(start)
+        ? new LoggedEntry(buffer.getLong(start), buffer.getInt(start + Long.BYTES), entry)
+        : null;
+  }
+
+  private boolean hasValidPrefix(int start) {
+    return buffer.getInt(start + Long.BYTES + Integer.BYTES) == segment.computeChecksum(buffer.getLong(start),
+        buffer.getInt(start + Long.BYTES), buffer.getInt(start + SharedSegment.RECORD_PREFIX_BYTES));
   }
 
   private boolean isBuffered(long position, long endPosition) {

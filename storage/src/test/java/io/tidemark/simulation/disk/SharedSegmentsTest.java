@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.HardState;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RecoveredLog;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.Membership;
+import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem;
 import java.io.IOException;
@@ -213,6 +216,22 @@ class SharedSegmentsTest {
     fixture.restartProcess();
 
     assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void keepsEntriesAfterDamagedRecordOfAnotherLog() throws IOException {
+    for (int damagedPosition : List.of(130, 150, PAYLOAD_BYTES / 2)) {
+      StorageFixture other = StorageFixture.createWithSharedFlush(1);
+      ReplicaStore ownStore = other.store;
+      other.store = other.openOtherReplica(new LogDescriptor(8, "payments", List.of(1), LogSettings.DEFAULTS, 1 << 30));
+      other.appendSegments(LogTail.START, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+      other.store = ownStore;
+      List<Entry> entries = other.appendSegments(LogTail.START, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+      other.disk.flipBit(other.listFiles(".shared").getFirst(), damagedPosition);
+
+      assertThat(other.restartProcess().tail().getIndex()).isEqualTo(ENTRY_COUNT);
+      assertThat(other.readRange(1, ENTRY_COUNT)).isEqualTo(describeEntries(entries));
+    }
   }
 
   @Test
