@@ -1,12 +1,15 @@
 package io.tidemark.archive;
 
 import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Quota;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 
-/** The grants on one log, and the tokens of the users that have them. */
-public record ArchivedAccess(List<Grant> grants, List<Token> tokens) {
-  public static final ArchivedAccess EMPTY = new ArchivedAccess(List.of(), List.of());
+/** The grants on one log, and the tokens and quotas of the users that have them. */
+public record ArchivedAccess(List<Grant> grants, List<Token> tokens, List<Quota> quotas) {
+  public static final ArchivedAccess EMPTY = new ArchivedAccess(List.of(), List.of(), List.of());
 
   /** A token's hash, from which its secret cannot be derived. {@code expiresMillis} is 0 for never. */
   public record Token(String user, String hash, long expiresMillis) {}
@@ -22,8 +25,19 @@ public record ArchivedAccess(List<Grant> grants, List<Token> tokens) {
         .toList();
   }
 
+  /** Returns each user's quota according to the last of {@code accesses} that knows the user. */
+  public static List<Quota> listLatestQuotas(List<ArchivedAccess> accesses) {
+    Map<String, Quota> quotasByUser = new TreeMap<>();
+    for (ArchivedAccess access : accesses) {
+      access.grants.forEach(grant -> quotasByUser.remove(grant.user()));
+      access.quotas.forEach(quota -> quotasByUser.put(quota.user(), quota));
+    }
+    return List.copyOf(quotasByUser.values());
+  }
+
   /** Compares without regard to order. */
   public boolean hasSameContent(ArchivedAccess other) {
-    return Set.copyOf(grants).equals(Set.copyOf(other.grants)) && Set.copyOf(tokens).equals(Set.copyOf(other.tokens));
+    return Set.copyOf(grants).equals(Set.copyOf(other.grants)) && Set.copyOf(tokens).equals(Set.copyOf(other.tokens))
+        && Set.copyOf(quotas).equals(Set.copyOf(other.quotas));
   }
 }

@@ -17,6 +17,7 @@ import io.tidemark.cli.cluster.ProxyCommand;
 import io.tidemark.cli.cluster.ServerCommand;
 import io.tidemark.cli.security.AccessCommands;
 import io.tidemark.cli.security.CertificateCommands;
+import io.tidemark.cli.security.QuotaCommands;
 import io.tidemark.cli.security.TokenCommands;
 import io.tidemark.cli.stream.AppendCommand;
 import io.tidemark.cli.stream.ArchiveCommands;
@@ -44,7 +45,7 @@ final class CommandTree {
       ConsumerCommands.class,
       SnapshotCommands.class,
       RetentionCommands.class, ArchiveCommands.class,
-      AccessCommands.class,
+      AccessCommands.class, QuotaCommands.class,
       TokenCommands.class,
       CertificateCommands.class,
       BenchCommand.class,

@@ -7,13 +7,14 @@ import io.tidemark.protocol.message.AccessList;
 import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Quota;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
 
 /**
- * Operations on grants and tokens. Each blocks until it is committed in the metadata log or answered. A change that
- * fails with the code OUTCOME_UNKNOWN may still take effect. Thread-safe.
+ * Operations on grants, tokens and quotas. Each blocks until it is committed in the metadata log or answered. A change
+ * that fails with the code OUTCOME_UNKNOWN may still take effect. Thread-safe.
  */
 public final class AccessAdmin {
   private final BlockingClient client;
@@ -67,7 +68,25 @@ public final class AccessAdmin {
     commitChange(new AccessChange.RemoveToken(tokenId));
   }
 
-  /** Returns this client's identity, its own grants and tokens, and those that it may manage. */
+  /** Replaces the quota of a user, also for open connections. Needs the right {@code admin} on {@code *}. */
+  public void setQuota(Quota quota) {
+    commitChange(AccessChange.SetQuota.of(quota));
+  }
+
+  /** Like {@link #setQuota}, but keeps the limits that are empty. Returns the user's quota afterwards. */
+  public Quota updateQuota(String user, Optional<Long> appendBytesPerSecond, Optional<Long> readBytesPerSecond,
+      Optional<Long> connections) {
+    commitChange(new AccessChange.SetQuota(user, appendBytesPerSecond, readBytesPerSecond, connections));
+    return listAccess().quotas().stream().filter(quota -> quota.user().equals(user)).findAny()
+        .orElse(Quota.createUnlimited(user));
+  }
+
+  /** Removes all limits of a user; fails with INVALID_ARGUMENT if it has none. */
+  public void removeQuota(String user) {
+    commitChange(new AccessChange.RemoveQuota(user));
+  }
+
+  /** Returns this client's identity, its own grants, tokens and quota, and those that it may manage. */
   public AccessList listAccess() {
     return client.callAnyNode(new AccessRequest.ListAccess(), AccessList.class);
   }

@@ -36,6 +36,7 @@ public final class ClientOptions {
   private final int readWindowBytes;
   private final boolean usesProxies;
   private final boolean sharesReads;
+  private final boolean waitsForQuota;
   private final @Nullable Network network;
   private final Credentials credentials;
 
@@ -56,6 +57,7 @@ public final class ClientOptions {
     readWindowBytes = builder.readWindowBytes;
     usesProxies = builder.usesProxies;
     sharesReads = builder.sharesReads;
+    waitsForQuota = builder.waitsForQuota;
     network = builder.network;
     credentials = new Credentials(Optional.ofNullable(builder.tls), builder.token, Optional.empty());
   }
@@ -63,6 +65,11 @@ public final class ClientOptions {
   /** Returns a builder that holds the defaults. */
   public static Builder builder() {
     return new Builder();
+  }
+
+  /** See {@link Builder#waitForQuota}. */
+  public boolean waitsForQuota() {
+    return waitsForQuota;
   }
 
   /** See {@link Builder#clusterId}. */
@@ -156,6 +163,7 @@ public final class ClientOptions {
     private boolean failsOnSustainedOverload = true;
     private int appendBufferBytes = 32 << 20;
     private int batchBytes = 512 << 10;
+    private boolean waitsForQuota = true;
     private int batchesInFlight = 1;
     private Compression compression = Compression.NONE;
     private int readWindowBytes = 8 << 20;
@@ -221,6 +229,15 @@ public final class ClientOptions {
     public Builder overloadTimeout(Duration value) {
       overloadTimeout = checkTimeout("overloadTimeout", value);
       failsOnSustainedOverload = false;
+      return this;
+    }
+
+    /**
+     * Sets whether {@link #appendTimeout} and {@link #overloadTimeout} start again while a node delays the session for
+     * its user's quota. If so, a quota slows the session down and never fails it. Default: true.
+     */
+    public Builder waitForQuota(boolean value) {
+      waitsForQuota = value;
       return this;
     }
 

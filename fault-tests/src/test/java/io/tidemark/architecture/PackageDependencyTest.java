@@ -33,7 +33,8 @@ class PackageDependencyTest {
 
   @Test
   void serverPackagesDependOnlyOnLowerLayers() {
-    checkLayers("server", "config", "runtime", "metrics", "cluster", "security", "catalog", "peer", "loop", "service",
+    checkLayers("server", "config", "runtime", "metrics", "cluster", "quota", "security", "catalog", "peer", "loop",
+        "service",
         "read", "lookup", "archive", "leadership", "repair", "snapshot", "retention", "replica", "metadata",
         "controller",
         "request", "proxy", ROOT_PACKAGE, "process", "warmup");

@@ -11,6 +11,7 @@ import io.tidemark.http.operations.ConsumerRoutes;
 import io.tidemark.http.operations.JoinRoute;
 import io.tidemark.http.operations.LogRoutes;
 import io.tidemark.http.operations.MemoryBudget;
+import io.tidemark.http.operations.QuotaRoutes;
 import io.tidemark.http.operations.ReadRoute;
 import io.tidemark.http.operations.RecordMemory;
 import io.tidemark.http.operations.RetentionRoutes;
@@ -80,8 +81,10 @@ public final class HttpListener implements AutoCloseable {
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
         LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(),
         new SnapshotRoutes(memory).listRoutes(), RetentionRoutes.listRoutes(), SessionRoutes.listRoutes(),
+        QuotaRoutes.listRoutes(),
         List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
-            new ReadRoute(memory, recordMemory).getRoute(), new JoinRoute(recordMemory).getRoute(),
+            new ReadRoute(memory, recordMemory, _ -> Optional.empty()).getRoute(),
+            new JoinRoute(recordMemory).getRoute(),
             new HistoryRoute(node).getRoute(), StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }

@@ -16,6 +16,7 @@ import io.tidemark.protocol.model.Address;
 import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.process.ProxyProcess;
 import io.tidemark.server.proxy.ReadProxy;
+import io.tidemark.server.quota.UserUsage;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.security.ProxySecurity;
 import java.io.IOException;
@@ -59,7 +60,8 @@ public final class ProxyHttpListener implements AutoCloseable {
   private static Route createReadRoute(ReadProxy proxy) {
     NodeResources resources = proxy.getResources();
     Route route =
-        new ReadRoute(new MemoryBudget(resources.getHttpRequestBytes()), new RecordMemory(resources)).getRoute();
+        new ReadRoute(new MemoryBudget(resources.getHttpRequestBytes()), new RecordMemory(resources),
+            identity -> proxy.getSecurity().getQuotas().findUsage(identity).map(UserUsage::getReads)).getRoute();
     return route.withHandler(call -> {
       try (ProxySecurity.ReaderRights rights = proxy.getSecurity().openRights(call.getIdentity())) {
         Optional<Failure> denial = rights.authorizeRead(call.getLogName(), call.getExchange()::closeConnection).join();

@@ -203,6 +203,31 @@ class RightsTest {
     }
   }
 
+  @Test
+  void onlyAnAdminChangesAQuotaAndItLimitsAppendsOverHttp() {
+    admin.createLog("limited");
+    nativeAdmin.getAccess().addGrant(new Grant("batch", Right.APPEND, "limited"));
+    ApiClient user = signIn("batch");
+    admin.send("PATCH", "quotas/batch", "{'connections':0}").assertFailure(400, "INVALID_ARGUMENT");
+    admin.send("PATCH", "quotas/batch", "{'append_bytes_per_second':'10kB'}").assertSuccess();
+    admin.send("PATCH", "quotas/batch", "{'connections':4}").assertSuccess();
+    user.send("DELETE", "quotas/batch", "").assertFailure(403, "ACCESS_DENIED");
+    assertThat(user.get("quotas").text()).isEqualToIgnoringWhitespace(
+        "[{'user':'batch','append_bytes_per_second':10000,'read_bytes_per_second':null,'connections':4}]"
+            .replace('\'', '"'));
+    assertThat(signIn("only-read").get("quotas").getJson()).isEmpty();
+
+    long startNanos = System.nanoTime();
+    user.send("POST", "logs/limited/records", MediaTypes.BYTES, new byte[20_000]).assertSuccess();
+    user.send("POST", "logs/limited/records", MediaTypes.BYTES, new byte[1]).assertSuccess();
+
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
+    assertThat(admin.get("/metrics").text())
+        .containsPattern("tidemark_user_append_bytes_total\\{user=.batch.} 20\\d{3}\\.");
+    admin.send("DELETE", "quotas/batch", "").assertSuccess();
+    admin.send("DELETE", "quotas/batch", "").assertFailure(400, "INVALID_ARGUMENT");
+  }
+
   private static ApiClient signIn(String user) {
     return anonymous.withToken(
         TOKENS.computeIfAbsent(user, _ -> nativeAdmin.getAccess().createToken(user, Optional.empty()).token()));

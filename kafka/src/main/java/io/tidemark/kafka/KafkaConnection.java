@@ -12,6 +12,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.quota.UserUsage;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.RawFrameListener;
@@ -20,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +42,9 @@ final class KafkaConnection implements RawFrameListener {
   private static final int MAX_FRAMES_BEHIND_COMMIT = 256;
   private static final int MAX_BYTES_BEHIND_COMMIT = 128 << 10;
 
+  /** The read-ahead of a consumer that pauses for much longer is discarded, although it was charged. */
+  private static final long MAX_FETCH_THROTTLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
   private record OpenRequest(Request request, CompletableFuture<Reply> reply, boolean isExclusive,
       boolean hasAcksZero) {}
 
@@ -51,6 +56,7 @@ final class KafkaConnection implements RawFrameListener {
   private final Deque<OpenRequest> openRequests = new ArrayDeque<>();
   /** Created for the first request that needs an identity. */
   private @Nullable Dispatcher dispatcher;
+  private @Nullable UserUsage usage;
   private ClientSoftware software = ClientSoftware.UNNAMED;
   private boolean advancing;
   private boolean reading = true;
@@ -186,8 +192,10 @@ final class KafkaConnection implements RawFrameListener {
       case SASL_AUTHENTICATE -> authenticator.handleAuthenticate(request);
       default -> dispatchRequest(request);
     };
-    openRequests.add(new OpenRequest(request, reply, dispatcher == null || !dispatcher.allowsPipelining(request),
-        hasAcksZero));
+    // The further requests of a throttled producer wait in its socket.
+    boolean isExclusive =
+        dispatcher == null || !dispatcher.allowsPipelining(request) || computeThrottleMillis(request) > 0;
+    openRequests.add(new OpenRequest(request, reply, isExclusive, hasAcksZero));
     reply.whenComplete((_, _) -> loop.execute(this::advanceRequests));
   }
 
@@ -198,6 +206,7 @@ final class KafkaConnection implements RawFrameListener {
         closeSocket();
         return CompletableFuture.completedFuture(_ -> {});
       }
+      usage = context.security().getQuotas().findUsage(identity).orElse(null);
       dispatcher =
           context.dispatcherFactory().createDispatcher(socket, identity, software);
     }
@@ -209,9 +218,20 @@ final class KafkaConnection implements RawFrameListener {
       OpenRequest open = openRequests.removeFirst();
       Reply reply = open.reply().join();
       if (!reply.equals(Reply.NONE)) {
-        socket.sendBytes(ResponseWriter.encodeResponse(open.request(), reply, context.allocator()));
+        socket.sendBytes(ResponseWriter.encodeResponse(open.request(), reply, computeThrottleMillis(open.request()),
+            context.allocator()));
       }
     }
+  }
+
+  /** Returns how long the next request of this kind would wait for the user's quota, and so the client should pause. */
+  private int computeThrottleMillis(Request request) {
+    long delayNanos = usage == null ? 0 : switch (request.getKey()) {
+      case PRODUCE -> usage.getAppends().computeDelayNanos();
+      case FETCH -> Math.min(usage.getReads().computeDelayNanos(), MAX_FETCH_THROTTLE_NANOS);
+      default -> 0;
+    };
+    return Math.clamp(Math.ceilDiv(delayNanos, TimeUnit.MILLISECONDS.toNanos(1)), 0, Integer.MAX_VALUE);
   }
 
   private void closeSocket() {

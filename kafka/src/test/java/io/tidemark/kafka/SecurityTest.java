@@ -5,7 +5,9 @@ import static io.tidemark.kafka.Requests.LATEST;
 import static io.tidemark.kafka.Requests.allocateProducerId;
 import static io.tidemark.kafka.Requests.commitOffset;
 import static io.tidemark.kafka.Requests.createBatch;
+import static io.tidemark.kafka.Requests.createFetch;
 import static io.tidemark.kafka.Requests.createJoin;
+import static io.tidemark.kafka.Requests.createProduce;
 import static io.tidemark.kafka.Requests.fetchCommitted;
 import static io.tidemark.kafka.Requests.fetchRecords;
 import static io.tidemark.kafka.Requests.findOffset;
@@ -24,6 +26,7 @@ import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Quota;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.server.security.CertificateAuthority;
 import io.tidemark.transport.tls.TlsContext;
@@ -43,12 +46,14 @@ import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeConfigsResponseData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateResponseData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
@@ -235,6 +240,36 @@ class SecurityTest {
         assertThat(client.isClosedByServer()).isTrue();
       }
       assertThat(plainText.readUntilClosed()).contains("requires TLS");
+    }
+  }
+
+  @Test
+  void reportsTheThrottleTimeOfAUserWhoExceedsItsQuotaAndLimitsItsConnections() throws IOException {
+    String limitedLog = cluster.createLog(0);
+    List.of(Right.APPEND, Right.READ, Right.CHECKPOINT).forEach(right -> grantRight("limited", right, limitedLog));
+    cluster.changeAccess(AccessChange.SetQuota.of(new Quota("limited", 100, 100, 1)));
+    TlsFiles files = authority.issueUserCertificate("limited", VALIDITY);
+
+    try (WireClient client = connectWith(files)) {
+      long producerId = allocateProducerId(client);
+      ProduceResponseData produced =
+          client.call(createProduce(limitedLog, createBatch(producerId, 0, 0, "x".repeat(10_000))));
+      FetchResponseData fetched = client.call(createFetch(limitedLog, 0, 20_000));
+
+      assertThat(produced.throttleTimeMs()).isBetween(70_000, 100_000);
+      assertThat(Requests.listOffsetsOf(Requests.getPartition(fetched))).containsExactly(0L);
+      assertThat(fetched.throttleTimeMs()).isEqualTo(5_000);
+      assertThat(commitOffset(client, "limited", null, limitedLog, 1)).isEqualTo(Errors.NONE);
+      client.send(createProduce(limitedLog, createBatch(producerId, 0, 1, "delayed")));
+      try (WireClient surplus = connectWith(files)) {
+        surplus.send(new MetadataRequestData());
+        assertThat(surplus.isClosedByServer()).isTrue();
+      }
+      assertThat(cluster.getEndOffset(limitedLog)).isOne();
+
+      cluster.changeAccess(new AccessChange.RemoveQuota("limited"));
+      client.receiveFrame();
+      assertThat(cluster.getEndOffset(limitedLog)).isEqualTo(2);
     }
   }
 

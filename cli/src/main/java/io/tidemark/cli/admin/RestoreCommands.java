@@ -22,6 +22,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Quota;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -156,7 +157,8 @@ public final class RestoreCommands {
         List<String> names = selectLogNames(listExistingNames(client), reader);
         // A repetition skips the logs that exist, so their grants and tokens come first.
         restoreAccess(client.getAccess(), names.stream()
-            .map(name -> reader.selectManifest(listFirstNames(name), archive.getInstance()).access()).toList());
+            .map(name -> reader.selectManifest(listFirstNames(name), archive.getInstance()))
+            .sorted(Comparator.comparingLong(Manifest::timeMillis)).map(Manifest::access).toList());
         names.forEach(name -> restoreLog(client, reader, name, Long.MAX_VALUE));
       });
     }
@@ -181,6 +183,9 @@ public final class RestoreCommands {
 
     private static void restoreAccess(AccessAdmin admin, List<ArchivedAccess> accesses) {
       accesses.stream().flatMap(access -> access.grants().stream()).distinct().forEach(admin::addGrant);
+      Set<String> limitedUsers = admin.listAccess().quotas().stream().map(Quota::user).collect(Collectors.toSet());
+      ArchivedAccess.listLatestQuotas(accesses).stream().filter(quota -> !limitedUsers.contains(quota.user()))
+          .forEach(admin::setQuota);
       for (ArchivedAccess.Token token : ArchivedAccess.listAgreedTokens(accesses)) {
         Optional<Duration> validity = Optional.of(token.expiresMillis()).filter(millis -> millis != 0)
             .map(millis -> Duration.ofMillis(millis - System.currentTimeMillis()));

@@ -1,5 +1,6 @@
 package io.tidemark.cli.command;
 
+import io.tidemark.api.QuotaFormats;
 import io.tidemark.api.TextArguments;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
@@ -34,6 +35,22 @@ public final class Converters {
     @Override
     public Long convert(String text) {
       return parseArgument(text, Units::parseSize);
+    }
+  }
+
+  /** A quota's bytes per second. */
+  public static final class RateLimitConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return parseArgument(text, QuotaFormats::parseRate);
+    }
+  }
+
+  /** A quota's number of connections. */
+  public static final class CountLimitConverter implements ITypeConverter<Long> {
+    @Override
+    public Long convert(String text) {
+      return parseArgument(text, QuotaFormats::parseCount);
     }
   }
 

@@ -189,7 +189,8 @@ public final class AsyncSubscription {
         spec.consumerName(), sharing.isBorrowing() ? 0 : window.resetCredit(), leaderEpochId, spec.filter());
     ResponseHandler handler = (response, payload) -> handleResponse(address, response, payload);
     exchange = (sharing.isBorrowing() ? context.connections.sendWithoutCredit(address, request, handler)
-        : context.connections.send(address, spec.nodeId(), request, List.of(), handler))
+        : context.connections.send(address, spec.nodeId(), request, List.of(),
+            handler.withThrottleAction(this::handleThrottleNotice)))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
   }
 
@@ -228,6 +229,12 @@ public final class AsyncSubscription {
     } else {
       handleFailure(address, Failures.toFailure(response));
     }
+  }
+
+  private void handleThrottleNotice() {
+    timeout.cancel();
+    monitor.recordThrottle();
+    restartIdleTimer();
   }
 
   private void startStripesIfNeeded() {

@@ -31,6 +31,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       ErrorCode.SESSION_FENCED, ErrorCode.UNKNOWN_LOG, ErrorCode.INVALID_ARGUMENT, ErrorCode.MALFORMED_REQUEST,
       ErrorCode.UNREACHABLE, ErrorCode.ACCESS_DENIED, ErrorCode.UNAUTHENTICATED, ErrorCode.UNSUPPORTED_VERSION);
 
+  private static final long MIN_THROTTLE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
   private final ClientContext context;
   private final Response.LogLocation location;
   private final long sessionId;
@@ -50,6 +52,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private long progressFrameCount;
   private long acknowledgementNanos;
   private long overloadNanos;
+  /** When a node last said that it delays a batch for the user's quota. */
+  private long throttleNanos;
   private String overloadReason = "";
   private volatile long lastNumber;
 
@@ -59,9 +63,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     sessionId = opened.sessionId();
     sessionToken = opened.sessionToken();
     lastNumber = opened.lastNumber();
-    // Both start too far in the past to count as recent.
+    // These start too far in the past to count as recent.
     acknowledgementNanos = context.loop.getNanoTime() - context.options.getAppendTimeout().toNanos();
     overloadNanos = acknowledgementNanos;
+    throttleNanos = acknowledgementNanos;
     sendWindow = new SendWindow(context.options, opened.getWindowBatches());
     route = context.getRoute(location);
     backoff = new Backoff(context.random);
@@ -159,9 +164,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   private void sendBatch(PendingBatch batch, NodeInfo leader) {
     batch.sendNanos = context.loop.getNanoTime();
+    ResponseHandler handler = (response, unused) -> handleResponse(batch, leader, response);
     batch.attempt = context.connections.send(leader.address(),
         batch.createRequest(location.logId(), sessionId, sessionToken, batch.equals(window.peekFirst())),
-        batch.retainPayload(), (response, unused) -> handleResponse(batch, leader, response));
+        batch.retainPayload(), handler.withThrottleAction(this::handleThrottleNotice));
   }
 
   private void handleResponse(PendingBatch batch, NodeInfo node, Response response) {
@@ -215,9 +221,25 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     checkOverload(overloadNanos);
   }
 
+  /** Further batches would only wait in the node's memory. The notices for one window count once. */
+  private void handleThrottleNotice() {
+    long nowNanos = context.loop.getNanoTime();
+    if (nowNanos - throttleNanos >= MIN_THROTTLE_INTERVAL_NANOS) {
+      throttleNanos = nowNanos;
+      sendWindow.onOverloaded();
+    }
+  }
+
+  /** Returns the time from which the timeouts of {@code batch} count. */
+  private long getWaitStartNanos(PendingBatch batch) {
+    return context.options.waitsForQuota() && throttleNanos - batch.creationNanos > 0
+        ? throttleNanos
+        : batch.creationNanos;
+  }
+
   private void checkOverload(long nowNanos) {
     Duration timeout = context.options.getOverloadTimeout();
-    long waitNanos = nowNanos - window.getFirst().creationNanos;
+    long waitNanos = nowNanos - getWaitStartNanos(window.getFirst());
     if (nowNanos - overloadNanos < context.options.getAppendTimeout().toNanos() && waitNanos >= timeout.toNanos()) {
       failUnsentBatches("the node had no capacity within " + Units.formatDuration(timeout));
     } else if (overloadDetector.isSustained(waitNanos) && context.options.failsOnSustainedOverload()) {
@@ -293,6 +315,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private Failure createTimeoutFailure() {
     Duration timeout = context.options.getAppendTimeout();
     String subject = LogRoute.describeLog(location);
+    if (!context.options.waitsForQuota() && context.loop.getNanoTime() - throttleNanos < timeout.toNanos()) {
+      return Failure.of(ErrorCode.OVERLOADED, subject + ": the user's quota delayed the session for more than "
+          + Units.formatDuration(timeout) + "; lower its rate, or set waitForQuota");
+    }
     return context.loop.getNanoTime() - acknowledgementNanos < timeout.toNanos() / 10
         ? Failure.of(ErrorCode.OVERLOADED, subject + ": the session's earlier records took longer than "
             + Units.formatDuration(timeout) + "; lower its rate, or raise appendTimeout")
@@ -312,7 +338,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   }
 
   private long getRemainingNanos(PendingBatch batch) {
-    return batch.creationNanos + context.options.getAppendTimeout().toNanos() - context.loop.getNanoTime();
+    return getWaitStartNanos(batch) + context.options.getAppendTimeout().toNanos() - context.loop.getNanoTime();
   }
 
   private static AppendException createException(Failure reason, boolean mayBeStored) {

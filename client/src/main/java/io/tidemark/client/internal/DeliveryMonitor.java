@@ -58,6 +58,14 @@ final class DeliveryMonitor {
     cancelExchange();
   }
 
+  /** Takes note that the source works, although it sends no records. */
+  void recordThrottle() {
+    knownEndOffset = 0;
+    if (timer.isScheduled()) {
+      timer.reschedule(intervalNanos);
+    }
+  }
+
   private void checkProgress() {
     long nextOffset = owner.getNextOffset();
     if (nextOffset != checkedOffset || !owner.expectsRecords()) {

@@ -116,6 +116,10 @@ final class Exchange {
     }
   }
 
+  void deliverThrottleNotice() {
+    handler.onThrottled();
+  }
+
   private void end() {
     ended = true;
     connection.removeExchange(requestId);

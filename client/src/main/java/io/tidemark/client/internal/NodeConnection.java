@@ -7,6 +7,7 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.message.ThrottleNotices;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
@@ -15,13 +16,17 @@ import io.tidemark.transport.Network;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A connection to one node: matches responses to requests, and detects a node that is paused or cut off. A connection
  * without outstanding requests sends nothing and has no timer.
  */
 final class NodeConnection implements ConnectionListener {
+  private static final Logger LOGGER = LoggerFactory.getLogger(NodeConnection.class);
   static final long DEFAULT_SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(2);
   /** The silence after which work that any node can do moves to another node. */
   static final long FAILOVER_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
@@ -47,6 +52,7 @@ final class NodeConnection implements ConnectionListener {
   private boolean checkDeferred;
   /** The node that has accepted the connection, or 0 if it does not tell. */
   private int nodeId;
+  private boolean throttleLogged;
   private boolean connected;
   private boolean closed;
 
@@ -168,6 +174,12 @@ final class NodeConnection implements ConnectionListener {
     Exchange exchange = exchanges.get(requestId);
     if (exchange != null && message instanceof Response response) {
       exchange.deliverResponse(response, payload);
+    } else if (message instanceof Failure notice && exchanges.containsKey(ThrottleNotices.convertId(requestId))) {
+      if (!throttleLogged) {
+        throttleLogged = true;
+        LOGGER.info("The node at {} delays requests: {}", address, notice.message());
+      }
+      Objects.requireNonNull(exchanges.get(ThrottleNotices.convertId(requestId))).deliverThrottleNotice();
     } else if (requestId == 0 && message instanceof Failure failure) {
       if (!connected && !Failures.isTransient(failure)) {
         pool.recordRefusal(address, failure);

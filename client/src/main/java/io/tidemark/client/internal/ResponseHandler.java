@@ -15,4 +15,23 @@ public interface ResponseHandler {
    * @param payload valid only during the call, unless the handler retains it
    */
   void onResponse(Response response, ByteBuf payload);
+
+  /** Called while a quota delays the request; see {@link io.tidemark.protocol.message.ThrottleNotices}. */
+  default void onThrottled() {}
+
+  /** Returns this handler with {@code action} as its {@link #onThrottled}. */
+  default ResponseHandler withThrottleAction(Runnable action) {
+    ResponseHandler responses = this;
+    return new ResponseHandler() {
+      @Override
+      public void onResponse(Response response, ByteBuf payload) {
+        responses.onResponse(response, payload);
+      }
+
+      @Override
+      public void onThrottled() {
+        action.run();
+      }
+    };
+  }
 }

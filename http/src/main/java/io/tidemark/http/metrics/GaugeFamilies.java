@@ -1,5 +1,6 @@
 package io.tidemark.http.metrics;
 
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -10,7 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 
-/** Builds gauges that each have one series per item. */
+/** Builds gauges and counters that each have one series per item. */
 final class GaugeFamilies<T> {
   private final List<T> items;
   private final List<Labels> labels;
@@ -28,6 +29,16 @@ final class GaugeFamilies<T> {
       gauge.dataPoint(new GaugeDataPointSnapshot(toValue.applyAsDouble(items.get(index)), labels.get(index), null));
     }
     sink.accept(gauge.build());
+    return this;
+  }
+
+  GaugeFamilies<T> addCounter(String name, String help, ToDoubleFunction<T> toValue) {
+    CounterSnapshot.Builder counter = CounterSnapshot.builder().name(name).help(help);
+    for (int index = 0; index < items.size(); index++) {
+      counter.dataPoint(CounterSnapshot.CounterDataPointSnapshot.builder().labels(labels.get(index))
+          .value(toValue.applyAsDouble(items.get(index))).build());
+    }
+    sink.accept(counter.build());
     return this;
   }
 

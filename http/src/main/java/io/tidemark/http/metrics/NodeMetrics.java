@@ -25,6 +25,7 @@ import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.server.metrics.LatencyHistogram;
 import io.tidemark.server.metrics.Meters;
 import io.tidemark.server.metrics.ReplicaSample;
+import io.tidemark.server.quota.UserUsage;
 import io.tidemark.server.security.ConnectionLimiter;
 import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.transport.tls.TlsContext;
@@ -59,6 +60,7 @@ final class NodeMetrics {
     collectNode(config, metrics::add);
     collectMeters(meters, metrics::add);
     collectSecurity(node.getSecurity(), metrics::add);
+    collectUsers(node.getSecurity().getQuotas().listUsages(), metrics::add);
     collectReadTier(node, metrics::add);
     ReplicaMetrics.collectGauges(samples, metrics::add);
     PrometheusTextFormatWriter.create().write(output, new MetricSnapshots(metrics));
@@ -87,6 +89,22 @@ final class NodeMetrics {
             ConnectionLimiter::getClientCount)
         .addGauge("tidemark_certificate_expiry_timestamp_seconds", "When the node's certificate expires.",
             _ -> expirySeconds);
+  }
+
+  private static void collectUsers(List<UserUsage> usages, Consumer<MetricSnapshot> sink) {
+    new GaugeFamilies<>(usages, usage -> Labels.of("user", usage.getQuota().user()), sink)
+        .addCounter("tidemark_user_append_bytes", "The batches that a user has sent, after any delay.",
+            usage -> (double) usage.getAppends().getTransferredBytes())
+        .addCounter("tidemark_user_read_bytes", "The batches that were sent to a user.",
+            usage -> (double) usage.getReads().getTransferredBytes())
+        .addCounter("tidemark_user_append_throttled_seconds", "The waits of a user's connections for its quota.",
+            usage -> usage.getAppends().getThrottledNanos() / 1e9)
+        .addCounter("tidemark_user_read_throttled_seconds", "The waits of a user's subscriptions for its quota.",
+            usage -> usage.getReads().getThrottledNanos() / 1e9)
+        .addCounter("tidemark_user_refused_connections", "The connections that exceeded a user's quota.",
+            usage -> (double) usage.getRefusedConnectionCount())
+        .addGauge("tidemark_user_connections", "The open connections of a user.",
+            usage -> (double) usage.getConnectionCount());
   }
 
   private static void collectReadTier(Node node, Consumer<MetricSnapshot> sink) {

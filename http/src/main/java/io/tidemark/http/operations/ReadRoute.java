@@ -16,11 +16,15 @@ import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.server.quota.TokenBucket;
 import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** {@code tidemark read}: streams records at the pace at which the client takes them. */
@@ -35,8 +39,12 @@ public final class ReadRoute {
 
   private final MemoryBudget memory;
   private final RecordMemory recordMemory;
+  private final Function<Identity, Optional<TokenBucket>> findBucket;
 
-  public ReadRoute(MemoryBudget memory, RecordMemory recordMemory) {
+  /** {@code findBucket} has a result only if the call's client does not act for the caller, and so is not limited. */
+  public ReadRoute(MemoryBudget memory, RecordMemory recordMemory,
+      Function<Identity, Optional<TokenBucket>> findBucket) {
+    this.findBucket = findBucket;
     this.recordMemory = recordMemory;
     this.memory = memory;
   }
@@ -76,6 +84,7 @@ public final class ReadRoute {
             lines.flush();
           }
           RecordBatch batch = reader.poll(POLL_TIMEOUT);
+          awaitQuota(call, lines, batch);
           long nextOffset = lines.writeRecords(partition, batch, reader.getPositionToken());
           lines.writeProgress(nextOffset, reader.getPositionToken());
         }
@@ -100,10 +109,28 @@ public final class ReadRoute {
           lines.flush();
         }
         if (reader.poll(POLL_TIMEOUT).orElse(null) instanceof PartitionBatch(int partition, RecordBatch batch)) {
+          awaitQuota(call, lines, batch);
           lines.writeRecords(OptionalInt.of(partition), batch, reader.getPositionToken(partition));
         }
       }
     }
+  }
+
+  private void awaitQuota(Call call, RecordLines lines, RecordBatch batch) throws IOException {
+    TokenBucket bucket = findBucket.apply(call.getIdentity()).orElse(null);
+    if (bucket == null) {
+      return;
+    }
+    long ticket = bucket.chargeBytes(0);
+    for (long delayNanos; (delayNanos = Math.min(bucket.computeDelayNanos(ticket), POLL_TIMEOUT.toNanos())) > 0;) {
+      lines.flush();
+      if (!call.getExchange().isClientConnected()) {
+        throw new ClosedChannelException();
+      }
+      LockSupport.parkNanos(delayNanos);
+      bucket.countThrottledTime(delayNanos);
+    }
+    bucket.recordTransfer(batch.getSizeBytes());
   }
 
   /** A caller must not make the node connect to an address of its choice. */

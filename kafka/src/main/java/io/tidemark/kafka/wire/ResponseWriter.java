@@ -20,18 +20,21 @@ public final class ResponseWriter {
   private record Insertion(int index, List<ByteBuf> batches) {}
 
   private final int version;
+  private final int throttleMillis;
   private final ByteBuf fields;
   private final List<Insertion> insertions = new ArrayList<>(0);
   private int insertedBytes;
 
-  private ResponseWriter(Request request, ByteBufAllocator allocator) {
+  private ResponseWriter(Request request, int throttleMillis, ByteBufAllocator allocator) {
+    this.throttleMillis = throttleMillis;
     version = request.getVersion();
     fields = allocator.directBuffer(INITIAL_BYTES).writeInt(0).writeInt(request.getCorrelationId());
   }
 
   /** Returns the buffers of the frame, with one reference to each. */
-  public static List<ByteBuf> encodeResponse(Request request, Reply reply, ByteBufAllocator allocator) {
-    ResponseWriter output = new ResponseWriter(request, allocator);
+  public static List<ByteBuf> encodeResponse(Request request, Reply reply, int throttleMillis,
+      ByteBufAllocator allocator) {
+    ResponseWriter output = new ResponseWriter(request, throttleMillis, allocator);
     reply.writeTo(output);
     return output.finishFrame();
   }
@@ -41,9 +44,9 @@ public final class ResponseWriter {
     return version >= firstVersion;
   }
 
-  /** Writes a throttle time of 0, which the response has from {@code firstVersion} on. */
+  /** Writes the throttle time, which the response has from {@code firstVersion} on. */
   public ResponseWriter writeThrottleTime(int firstVersion) {
-    return writeIntSince(firstVersion, 0);
+    return writeIntSince(firstVersion, throttleMillis);
   }
 
   public ResponseWriter writeError(KafkaError error) {

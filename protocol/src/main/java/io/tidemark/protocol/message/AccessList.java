@@ -3,9 +3,11 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Quota;
 import io.tidemark.protocol.model.TokenInfo;
 import java.util.List;
 
 /** The answer to {@link AccessRequest.ListAccess}. {@code identity} is who the node takes the sender to be. */
 @WireTag(214)
-public record AccessList(Identity identity, List<Grant> grants, List<TokenInfo> tokens) implements Response {}
+public record AccessList(Identity identity, List<Grant> grants, List<TokenInfo> tokens,
+    List<Quota> quotas) implements Response {}

@@ -18,7 +18,7 @@ public sealed interface AccessRequest extends Message {
     }
   }
 
-  /** Answered with an {@link AccessList} of the sender's own grants and tokens and those that it manages. */
+  /** Answered with an {@link AccessList} of the sender's own grants, tokens and quota, and those that it manages. */
   @WireTag(213)
   record ListAccess() implements AccessRequest {}
 }

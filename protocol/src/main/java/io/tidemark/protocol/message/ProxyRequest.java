@@ -26,7 +26,7 @@ public sealed interface ProxyRequest extends Message {
     }
   }
 
-  /** Answered with {@link Response.Done} if {@code reader} has the right to read the log. */
+  /** Answered with {@link ReadResponse.ReaderQuota} if {@code reader} has the right to read the log. */
   @WireTag(191)
   record AuthorizeReader(Identity reader, String logName) implements ReaderCheck {}
 }

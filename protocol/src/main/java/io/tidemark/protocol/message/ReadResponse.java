@@ -7,6 +7,7 @@ import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LeaderEpoch;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.ProxyInfo;
+import io.tidemark.protocol.model.Quota;
 import java.util.List;
 import java.util.Optional;
 
@@ -66,6 +67,11 @@ public sealed interface ReadResponse extends Response {
     public Records(long visibleOffset, boolean fromLeader) {
       this(visibleOffset, fromLeader, 0);
     }
+
+    /** Returns this header with {@code isCongested} cleared. */
+    public Records withoutCongestion() {
+      return new Records(visibleOffset, fromLeader, leaderEpochId, false, scannedOffset, slotMask, baseOffsetSum);
+    }
   }
 
   @WireTag(129)
@@ -97,4 +103,7 @@ public sealed interface ReadResponse extends Response {
 
   @WireTag(195)
   record ReaderIdentity(Identity identity) implements ReadResponse {}
+
+  @WireTag(64)
+  record ReaderQuota(Quota quota) implements ReadResponse {}
 }

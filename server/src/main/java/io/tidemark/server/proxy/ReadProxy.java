@@ -100,7 +100,8 @@ public final class ReadProxy {
 
   /** Returns the listener for an in-process connection of {@code reader}, whom the caller has authenticated. */
   public ConnectionListener createReaderListener(Identity reader) {
-    return new ReaderConnection(context, logs, resources, security.openRights(reader));
+    return security.getQuotas().limitRequests(reader,
+        new ReaderConnection(context, logs, resources, security.openRights(reader)));
   }
 
   public NodeResources getResources() {

@@ -20,6 +20,7 @@ public final class NodeResources {
   private final ResourceLimits limits;
   private final ReplicationMemory replicationMemory;
   private final MemoryQuota requestQuota;
+  private final long maxDelayedBytes;
   private final MemoryQuota readQuota;
   private final MemoryQuota catalogReadQuota;
   private final MemoryQuota httpReceiveQuota;
@@ -38,6 +39,7 @@ public final class NodeResources {
     this.limits = limits;
     replicationMemory = new AtomicReplicationMemory(limits.directBytes() / 8, limits.heapBytes() / 8);
     requestQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
+    maxDelayedBytes = limits.directBytes() / 16;
     readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop, readStallSeconds);
     catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);
     httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop, readStallSeconds);
@@ -73,6 +75,11 @@ public final class NodeResources {
 
   public ReaderEgress getReaderEgress() {
     return readerEgress;
+  }
+
+  /** Returns the memory for the batches that wait for their users' quotas. */
+  public long getMaxDelayedBytes() {
+    return maxDelayedBytes;
   }
 
   public OpenRequestLimit getOpenRequestLimit() {

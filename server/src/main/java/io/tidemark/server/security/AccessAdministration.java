@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Quota;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
 import io.tidemark.server.runtime.RequiredFields;
@@ -22,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.regex.Pattern;
 
-/** Answers the requests that list and change grants and tokens. */
+/** Answers the requests that list and change grants, tokens and quotas. */
 final class AccessAdministration {
   private static final int MAX_ENTRY_COUNT = 100_000;
   private static final long MAX_LIFETIME_MILLIS = Duration.ofDays(36_500).toMillis();
@@ -107,13 +108,34 @@ final class AccessAdministration {
           throw new IllegalArgumentException("no token has this id; see 'tidemark token list'");
         }
       }
+      case AccessChange.SetQuota set -> validateQuota(set);
+      case AccessChange.RemoveQuota(String user) -> {
+        if (policy.findQuota(user) == null) {
+          throw new IllegalArgumentException("user " + Names.quote(user) + " has no quota; see 'tidemark quota list'");
+        }
+      }
+    }
+  }
+
+  private void validateQuota(AccessChange.SetQuota change) {
+    if (metadata.getClusterFormat() < FormatVersion.V3) {
+      throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION,
+          "quotas need cluster format 3, and the cluster has format "
+              + metadata.getClusterFormat() + "; finish the upgrade of all nodes to release 0.3.0");
+    }
+    Quota quota = change.applyTo(Quota.createUnlimited(Names.requireValidName("user name", change.user())));
+    if (quota.appendBytesPerSecond() < 0 || quota.readBytesPerSecond() < 0 || quota.connections() < 0) {
+      throw new IllegalArgumentException(quota + " has a negative limit");
+    }
+    if (policy.findQuota(change.user()) == null) {
+      checkEntryCount();
     }
   }
 
   private void checkEntryCount() {
     if (policy.getEntryCount() >= MAX_ENTRY_COUNT) {
       throw TidemarkException.of(ErrorCode.LIMIT_EXCEEDED, "the cluster has " + MAX_ENTRY_COUNT
-          + " grants and tokens; revoke some, or replace grants with one on a prefix such as 'orders.*'");
+          + " grants, tokens and quotas; revoke some, or replace grants with one on a prefix such as 'orders.*'");
     }
   }
 
@@ -127,7 +149,9 @@ final class AccessAdministration {
             .toList(),
         image.tokens().stream().map(AccessPolicy.StoredToken::info)
             .filter(token -> isVisible(identity, token.user(), Permission.CLUSTER_ADMIN))
-            .sorted(Comparator.comparing(TokenInfo::user).thenComparingLong(TokenInfo::createdMillis)).toList());
+            .sorted(Comparator.comparing(TokenInfo::user).thenComparingLong(TokenInfo::createdMillis)).toList(),
+        image.quotas().stream().filter(quota -> isVisible(identity, quota.user(), Permission.CLUSTER_ADMIN))
+            .sorted(Comparator.comparing(Quota::user)).toList());
   }
 
   private boolean isVisible(Identity identity, String owner, Permission toManage) {

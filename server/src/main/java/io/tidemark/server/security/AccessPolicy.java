@@ -7,6 +7,7 @@ import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Quota;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
 import java.util.LinkedHashSet;
@@ -16,8 +17,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** The grants and tokens after a prefix of the metadata log. One thread changes it at a time; any thread reads it. */
+/** The grants, tokens and quotas after a prefix of the metadata log. Any thread reads it without a lock. */
 final class AccessPolicy {
   private static final int REMEMBERED_REQUEST_COUNT = 1024;
 
@@ -26,7 +28,7 @@ final class AccessPolicy {
 
   /** The whole policy. Its encoding is a disk format. */
   record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests,
-      CommandDeduplicationTable.Image stampedRequests) {}
+      CommandDeduplicationTable.Image stampedRequests, List<Quota> quotas) {}
 
   /** All of a user's grants with a wildcard share one key, so a check scans only those and one log's. */
   private record Key(String user, String logName) {
@@ -37,6 +39,7 @@ final class AccessPolicy {
 
   private final Map<Key, Set<Grant>> grants = new ConcurrentHashMap<>();
   private final Map<String, StoredToken> tokens = new ConcurrentHashMap<>();
+  private final Map<String, Quota> quotas = new ConcurrentHashMap<>();
   private final Set<Long> recentRequests = new LinkedHashSet<>();
   /** Only the records that have a {@code firstIndex}, which every node has applied by the same rules. */
   private final CommandDeduplicationTable stampedRequests = new CommandDeduplicationTable(REMEMBERED_REQUEST_COUNT);
@@ -52,6 +55,8 @@ final class AccessPolicy {
     recentRequests.clear();
     image.grants().forEach(this::addGrant);
     image.tokens().forEach(token -> tokens.put(token.info().tokenId(), token));
+    image.quotas().forEach(quota -> quotas.put(quota.user(), quota));
+    quotas.values().retainAll(Set.copyOf(image.quotas()));
     recentRequests.addAll(image.recentRequests());
     stampedRequests.restoreImage(image.stampedRequests());
   }
@@ -63,7 +68,7 @@ final class AccessPolicy {
 
   synchronized Image createImage() {
     return new Image(nextOffset, grants.values().stream().flatMap(Set::stream).toList(), List.copyOf(tokens.values()),
-        List.copyOf(recentRequests), stampedRequests.createImage());
+        List.copyOf(recentRequests), stampedRequests.createImage(), List.copyOf(quotas.values()));
   }
 
   /**
@@ -93,6 +98,12 @@ final class AccessPolicy {
             new StoredToken(new TokenInfo(tokenId, add.user(), record.timeMillis(), expiresMillis), add.hash()));
       }
       case AccessChange.RemoveToken remove -> tokens.remove(remove.tokenId());
+      case AccessChange.SetQuota set -> {
+        Quota unlimited = Quota.createUnlimited(set.user());
+        Quota quota = set.applyTo(quotas.getOrDefault(set.user(), unlimited));
+        quotas.compute(set.user(), (_, _) -> quota.equals(unlimited) ? null : quota);
+      }
+      case AccessChange.RemoveQuota remove -> quotas.remove(remove.user());
     }
     return true;
   }
@@ -104,9 +115,14 @@ final class AccessPolicy {
         : stampedRequests.findCachedResponse(requestToken, firstIndex);
   }
 
-  /** Returns the number of grants plus the number of tokens. */
+  /** Returns the number of grants, tokens and quotas. */
   synchronized int getEntryCount() {
-    return grantCount + tokens.size();
+    return grantCount + tokens.size() + quotas.size();
+  }
+
+  @Nullable
+  Quota findQuota(String user) {
+    return quotas.get(user);
   }
 
   Optional<StoredToken> findToken(String tokenId) {

@@ -108,7 +108,7 @@ public final class AccessStore {
     return complete ? policy.getNextOffset() : 0;
   }
 
-  /** Returns the grants on a log or partition, and their users' tokens; none until the copy is complete. */
+  /** Returns the grants on a log or partition, and their users' tokens and quotas; none until the copy is complete. */
   public ArchivedAccess describeAccess(String name) {
     AccessPolicy.Image image = policy.createImage();
     List<Grant> grants = image.grants().stream()
@@ -116,7 +116,7 @@ public final class AccessStore {
     Set<String> users = grants.stream().map(Grant::user).collect(Collectors.toSet());
     return new ArchivedAccess(grants, image.tokens().stream().filter(token -> users.contains(token.info().user()))
         .map(token -> new ArchivedAccess.Token(token.info().user(), token.hash(), token.info().expiresMillis()))
-        .toList());
+        .toList(), image.quotas().stream().filter(quota -> users.contains(quota.user())).toList());
   }
 
   /** Returns whether this process has read the metadata log to its end. */
@@ -166,6 +166,8 @@ public final class AccessStore {
       case AccessChange.RemoveGrant remove -> "removed " + remove.grant();
       case AccessChange.AddToken add -> "created token " + Tokens.getTokenId(add.hash()) + " for user " + add.user();
       case AccessChange.RemoveToken remove -> "revoked token " + remove.tokenId();
+      case AccessChange.SetQuota set -> "applied " + set;
+      case AccessChange.RemoveQuota remove -> "removed the quota of user " + remove.user();
     };
   }
 }

@@ -2,6 +2,7 @@ package io.tidemark.server.security;
 
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.quota.UserQuotas;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.tls.TlsContext;
 import java.security.cert.X509Certificate;
@@ -14,6 +15,8 @@ public interface ConnectionGate {
   Optional<TlsContext> getTls();
 
   ConnectionLimiter getConnectionLimiter();
+
+  UserQuotas getQuotas();
 
   /** Returns the event loop for authentication timeouts. */
   EventLoop getTimerLoop();

@@ -4,6 +4,8 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.config.SecurityConfig;
+import io.tidemark.server.quota.UserQuotas;
+import io.tidemark.server.quota.UserUsage;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.EventLoop;
 import java.util.LinkedHashSet;
@@ -17,10 +19,12 @@ public final class ConnectionLimiter {
 
   private final SecurityConfig config;
   private final NodeResources resources;
+  private final UserQuotas quotas;
   private final Set<Slot> unauthenticatedSlots = new LinkedHashSet<>();
   private int clientCount;
 
-  ConnectionLimiter(SecurityConfig config, NodeResources resources) {
+  ConnectionLimiter(SecurityConfig config, NodeResources resources, UserQuotas quotas) {
+    this.quotas = quotas;
     this.resources = resources;
     this.config = config;
   }
@@ -59,6 +63,7 @@ public final class ConnectionLimiter {
     /** Cleared early, so that the timer does not keep a closed connection in memory. */
     private @Nullable Runnable closeAction;
     private boolean counted;
+    private Optional<UserUsage> usage = Optional.empty();
 
     private Slot(Runnable closeAction) {
       this.closeAction = closeAction;
@@ -66,6 +71,11 @@ public final class ConnectionLimiter {
 
     /** Admits the connection once it is authenticated, or returns why it must be closed. Later calls do nothing. */
     public Optional<Failure> admitIdentity(Identity identity) {
+      return admitIdentity(identity, false);
+    }
+
+    /** A node's connection on behalf of a user is not counted as that user's, who already has one to that node. */
+    Optional<Failure> admitIdentity(Identity identity, boolean isOnBehalf) {
       synchronized (ConnectionLimiter.this) {
         if (closeAction != null && identity.kind() != Identity.Kind.NODE) {
           if (clientCount >= config.maxConnections()) {
@@ -76,6 +86,12 @@ public final class ConnectionLimiter {
             return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the node has " + clientCount
                 + " connections of clients, half of its limit of open files; close some, or raise 'ulimit -n'"));
           }
+          Optional<UserUsage> userUsage = isOnBehalf ? Optional.empty() : quotas.findUsage(identity);
+          Optional<Failure> refusal = userUsage.flatMap(UserUsage::admitConnection);
+          if (refusal.isPresent()) {
+            return refusal;
+          }
+          usage = userUsage;
           clientCount++;
           counted = true;
         }
@@ -91,6 +107,7 @@ public final class ConnectionLimiter {
         if (counted) {
           counted = false;
           clientCount--;
+          usage.ifPresent(UserUsage::releaseConnection);
         }
       }
     }

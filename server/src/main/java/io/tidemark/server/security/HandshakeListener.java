@@ -110,7 +110,7 @@ final class HandshakeListener implements ConnectionListener {
         .whenComplete((identity, error) -> connection.getEventLoop().dispatch(() -> {
           if (error != null) {
             refuseConnection(connection, Failures.unwrapFailure(error));
-          } else if (admitConnection(connection, identity) && needsAnswer) {
+          } else if (admitConnection(connection, identity, offer.onBehalfOf().isPresent()) && needsAnswer) {
             connection.send(0, acceptance.apply(version));
           }
         }));
@@ -130,8 +130,8 @@ final class HandshakeListener implements ConnectionListener {
     return claimed;
   }
 
-  private boolean admitConnection(Connection connection, Identity identity) {
-    slot.admitIdentity(identity).ifPresent(failure -> refuseConnection(connection, failure));
+  private boolean admitConnection(Connection connection, Identity identity, boolean isOnBehalf) {
+    slot.admitIdentity(identity, isOnBehalf).ifPresent(failure -> refuseConnection(connection, failure));
     if (!ended) {
       admitted = createAdmittedListener.apply(identity);
     }

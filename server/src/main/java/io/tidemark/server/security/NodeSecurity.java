@@ -7,9 +7,11 @@ import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Quota;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.server.cluster.ClusterIdentity;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.quota.UserQuotas;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
@@ -22,6 +24,7 @@ import java.security.MessageDigest;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -46,6 +49,7 @@ public final class NodeSecurity implements ConnectionGate {
   private final EventLoop clock;
   private final LongSupplier getTimeMillis;
   private final ConnectionLimiter limiter;
+  private final UserQuotas quotas;
   private final AccessAdministration administration;
   private final RefusalLog refusals;
   private CompletableFuture<Boolean> runningRefresh = CompletableFuture.completedFuture(true);
@@ -66,7 +70,8 @@ public final class NodeSecurity implements ConnectionGate {
       throw new IllegalArgumentException("the network's credentials do not match the TLS settings of the node");
     }
     clock = network.getEventLoops().getFirst();
-    limiter = new ConnectionLimiter(config.security(), resources);
+    quotas = new UserQuotas(store.getPolicy()::findQuota, false, resources.getMaxDelayedBytes(), clock::getNanoTime);
+    limiter = new ConnectionLimiter(config.security(), resources, quotas);
     administration = new AccessAdministration(this, store.getPolicy(), metadata, getTimeMillis);
     refusals = new RefusalLog(clock);
   }
@@ -80,10 +85,11 @@ public final class NodeSecurity implements ConnectionGate {
 
   /**
    * Returns a listener that checks each native message against the rights of {@code identity}, makes that identity its
-   * actor and passes it to {@code target}. Use one per connection.
+   * actor and passes it to {@code target}, at the rate of its quota. Use one per connection.
    */
   public ConnectionListener guardRequests(Identity identity, ConnectionListener target) {
-    return new RequestGuard(this, metadata, administration, identity, target);
+    // A delayed batch needs its right when the delay ends.
+    return quotas.limitRequests(identity, new RequestGuard(this, metadata, administration, identity, target));
   }
 
   /** Counts a refused connection or request, and logs at most one per second. */
@@ -106,6 +112,11 @@ public final class NodeSecurity implements ConnectionGate {
   @Override
   public ConnectionLimiter getConnectionLimiter() {
     return limiter;
+  }
+
+  @Override
+  public UserQuotas getQuotas() {
+    return quotas;
   }
 
   @Override
@@ -200,6 +211,10 @@ public final class NodeSecurity implements ConnectionGate {
     return store.isCaughtUp() || refreshAttempted || !isRevocable(identity)
         ? Optional.empty()
         : Optional.of(createUnavailableFailure());
+  }
+
+  Quota getQuota(String user) {
+    return Objects.requireNonNullElse(store.getPolicy().findQuota(user), Quota.createUnlimited(user));
   }
 
   List<String> listGrantedUsers() {

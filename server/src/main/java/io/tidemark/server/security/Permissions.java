@@ -122,6 +122,7 @@ public final class Permissions {
       case AccessChange.RemoveGrant remove -> Permission.of(Right.ADMIN, remove.grant().logPattern());
       case AccessChange.AddToken _ -> Permission.CLUSTER_ADMIN;
       case AccessChange.RemoveToken _ -> Permission.CLUSTER_ADMIN;
+      case AccessChange.SetQuota _,AccessChange.RemoveQuota _ -> Permission.CLUSTER_ADMIN;
     };
   }
 

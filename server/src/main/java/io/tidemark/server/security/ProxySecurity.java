@@ -10,8 +10,10 @@ import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ProxyRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Quota;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.server.config.ProxyConfig;
+import io.tidemark.server.quota.UserQuotas;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
@@ -21,6 +23,7 @@ import io.tidemark.transport.ResponseBudget;
 import io.tidemark.transport.tls.TlsContext;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +63,9 @@ public final class ProxySecurity implements ConnectionGate {
   private final AsyncClient client;
   private final NodeResources resources;
   private final ConnectionLimiter limiter;
+  /** The quotas that came with the nodes' latest authorizations. */
+  private final Map<String, Quota> quotasByUser = new ConcurrentHashMap<>();
+  private final UserQuotas quotas;
   private final RefusalLog refusals;
 
   /** {@code client} has the proxy's own identity. */
@@ -68,7 +74,9 @@ public final class ProxySecurity implements ConnectionGate {
     this.tls = tls;
     this.client = client;
     this.resources = resources;
-    limiter = new ConnectionLimiter(config.security(), resources);
+    quotas =
+        new UserQuotas(quotasByUser::get, true, resources.getMaxDelayedBytes(), client.getEventLoop()::getNanoTime);
+    limiter = new ConnectionLimiter(config.security(), resources, quotas);
     refusals = new RefusalLog(client.getEventLoop());
   }
 
@@ -76,7 +84,7 @@ public final class ProxySecurity implements ConnectionGate {
   public ConnectionListener guardConnection(Connection connection,
       Function<ReaderRights, ConnectionListener> createListener, IntFunction<Handshake.Accepted> acceptance) {
     return new HandshakeListener(this, connection, new UnadmittedListener(resources),
-        reader -> createListener.apply(openRights(reader)), acceptance);
+        reader -> quotas.limitRequests(reader, createListener.apply(openRights(reader))), acceptance);
   }
 
   @Override
@@ -90,6 +98,11 @@ public final class ProxySecurity implements ConnectionGate {
   }
 
   @Override
+  public UserQuotas getQuotas() {
+    return quotas;
+  }
+
+  @Override
   public EventLoop getTimerLoop() {
     return client.getEventLoop();
   }
@@ -100,9 +113,11 @@ public final class ProxySecurity implements ConnectionGate {
       return CompletableFuture
           .completedFuture(Optional.of(Failure.of(ErrorCode.ACCESS_DENIED, "a read proxy only serves reads")));
     }
-    return tls.isEmpty() || identity.kind() != Identity.Kind.USER
+    return identity.kind() != Identity.Kind.USER
         ? CompletableFuture.completedFuture(Optional.empty())
         : client.callAnyNode(new ProxyRequest.AuthorizeReader(identity, needed.logName()), REQUEST_TIMEOUT)
+            .thenAccept(response -> quotasByUser.put(identity.name(),
+                Failures.castResponse(response, ReadResponse.ReaderQuota.class).quota()))
             .handle((_, error) -> Optional.ofNullable(error).map(Failures::unwrapFailure));
   }
 

@@ -131,7 +131,8 @@ final class RequestGuard implements ConnectionListener {
                 .respond(error == null ? new ReadResponse.ReaderIdentity(reader) : Failures.unwrapFailure(error)));
         case ProxyRequest.AuthorizeReader request ->
             security.authorize(request.reader(), Permission.of(Right.READ, request.logName()))
-                .thenAccept(denial -> responder.respond(denial.isPresent() ? denial.get() : Response.DONE));
+                .thenAccept(denial -> responder.respond(denial.isPresent() ? denial.get()
+                    : new ReadResponse.ReaderQuota(security.getQuota(request.reader().name()))));
         case NodeRequest.ListLogs request -> listVisibleLogs(request, responder);
         case NodeRequest.ListLeaders request -> listVisibleLeaders(request, responder);
         case NodeRequest.ListMoves request -> listVisibleMoves(request, responder);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.quota.UserQuotas;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.transport.EventLoop;
@@ -23,7 +24,8 @@ class ConnectionLimiterTest {
       NodeConfig config = NodeConfig.parse(Map.of("cluster-id", "test", "node-id", "1", "nodes", "1@a@127.0.0.1:1",
           "data-directory", "unused", "authentication-timeout", "1h"));
       var limiter = new ConnectionLimiter(config.security(),
-          new NodeResources(new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, DESCRIPTOR_COUNT), loop));
+          new NodeResources(new ResourceLimits(Long.MAX_VALUE, Long.MAX_VALUE, DESCRIPTOR_COUNT), loop),
+          new UserQuotas(_ -> null, false, 0, loop::getNanoTime));
       AtomicInteger closedCount = new AtomicInteger();
 
       for (int count = 0; count < 100; count++) {

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.campaign;
 
+import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.ClusterBuilder;
@@ -32,6 +33,8 @@ public final class SimulationRun {
   /** Every fifth seed starts with format 1 or 2, and runs this much longer for its rolling upgrade. */
   private static final Duration UPGRADE_DURATION = Duration.ofSeconds(2);
 
+  private static final String LIMITED_USER = "limited";
+
   private SimulationRun() {}
 
   /** Runs a seed. Unless {@code traceOutput} is null, it gets a line for every frame, fault and log message. */
@@ -59,7 +62,14 @@ public final class SimulationRun {
       // Every cluster starts with a unanimous election, which would hide how often the faults cause one.
       cluster.getCoverage().clear();
       cluster.getNetwork().setConditions(drawMessageFaults(cluster.getNetwork().getConditions(), random));
+      boolean hasQuota = seed % 19 < 5 && initialFormat == FormatVersion.CURRENT;
+      for (int count = 0; hasQuota && count < 3; count++) {
+        cluster.createClient(ClientOptions.builder().rack(count == 0 ? "rack-1" : ""), LIMITED_USER);
+      }
       Workload workload = new Workload(cluster, log, parameters, random.createChild());
+      if (hasQuota) {
+        workload.startQuotaOperator(LIMITED_USER);
+      }
       if (isManaged) {
         workload.startNodeOperator();
       }

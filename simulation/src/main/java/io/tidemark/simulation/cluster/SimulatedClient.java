@@ -25,6 +25,7 @@ import io.tidemark.simulation.network.SimulatedNetwork;
 import io.tidemark.simulation.runtime.SimulatedEventLoop;
 import io.tidemark.simulation.runtime.SimulatedProcess;
 import io.tidemark.transport.ConnectionListener;
+import io.tidemark.transport.Network;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -46,6 +47,10 @@ public final class SimulatedClient {
   private final AsyncClient asyncClient;
 
   SimulatedClient(World world, int hostId, List<Address> bootstrap, ClientOptions options) {
+    this(world, hostId, bootstrap, options, "");
+  }
+
+  SimulatedClient(World world, int hostId, List<Address> bootstrap, ClientOptions options, String user) {
     this.world = world;
     this.hostId = hostId;
     String hostName = "client " + hostId;
@@ -53,7 +58,8 @@ public final class SimulatedClient {
     SimulatedEventLoop eventLoop = new SimulatedEventLoop(process, world.parameters().maxTaskDelayNanos);
     network = world.network().attachProcess(hostId, process, List.of(eventLoop));
     var sharedReads = new SharedReads();
-    clientFactory = () -> new AsyncClient(network, eventLoop, bootstrap, options,
+    Network clientNetwork = user.isEmpty() ? network : new UserNetwork(network, user);
+    clientFactory = () -> new AsyncClient(clientNetwork, eventLoop, bootstrap, options,
         world.scheduler().getRandom().createChild(), sharedReads);
     asyncClient = clientFactory.get();
   }

@@ -120,9 +120,14 @@ public final class SimulatedCluster {
 
   /** Starts a client on a host of its own. */
   public SimulatedClient createClient(ClientOptions.Builder options) {
+    return createClient(options, "");
+  }
+
+  /** Creates a client to which the quota of {@code user} applies, unless that is empty. */
+  public SimulatedClient createClient(ClientOptions.Builder options, String user) {
     int hostId = FIRST_CLIENT_HOST_ID + clients.size();
     clients.add(new SimulatedClient(world, hostId, nodes.stream().map(node -> node.getInfo().address()).toList(),
-        options.actor("client-" + hostId).build()));
+        options.actor("client-" + hostId).build(), user));
     return clients.getLast();
   }
 

@@ -9,10 +9,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Producers, readers, consumers and an operator on one log. */
 public final class Workload {
   private final WorkloadContext context;
+  private @Nullable QuotaOperator quotaOperator;
   private boolean stopped;
 
   /** Starts the users, on two new clients and on those that the cluster has. */
@@ -93,6 +95,12 @@ public final class Workload {
     }
   }
 
+  /** Starts an operator who changes the quota of {@code user}, and removes it at the end. Needs format 3. */
+  public void startQuotaOperator(String user) {
+    quotaOperator = new QuotaOperator(context, user);
+    quotaOperator.scheduleStep(quotaOperator::start);
+  }
+
   /** Makes some of the users' commands arrive a second time, up to seconds later. */
   public void startLateSender(SeededRandom random) {
     context.cluster().getNetwork().addObserver(new LateSender(context.cluster(), random, () -> stopped)::recordFrame);
@@ -101,5 +109,8 @@ public final class Workload {
   /** Lets no user take another step. Requests that are under way continue. */
   public void stop() {
     stopped = true;
+    if (quotaOperator != null) {
+      quotaOperator.removeQuota();
+    }
   }
 }
