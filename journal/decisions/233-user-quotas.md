@@ -41,3 +41,15 @@ the mark is cleared under a quota.
 
 I expected a proxy to follow 10 KB/s as smoothly as a node. It sent 107 KB at once, because its cache joins chunks up to 256 KiB and any
 credit gets a whole chunk. The average holds, so this is left.
+
+## Measured
+
+Three nodes and a proxy with TLS, on a loaded machine. Each user moved 20.2 MB under a quota of 500 kB/s, which should take 39.4 s.
+Times include the start of the client.
+
+| Interface | Append | Read |
+| --- | --- | --- |
+| Command line | 46.3 s, of which 38.6 s throttled | 43.8 s; 45.1 s through the proxy |
+| HTTP | 34.6 s for 2 MB at 50 kB/s, whose last batch does not wait for itself | 40.1 s; 39.9 s through the proxy |
+| kcat | 39.5 s | 40.7 s |
+| Command line without a quota, at the same time | 9.1 s | 8.4 s |

@@ -114,3 +114,4 @@
 | [215 Starved leader](215-starved-leader.md) | Timer delays show which voter has processors; why a load that starves every leader stops moving |
 | [220 Strict tests of shared segments](220-strict-tests-of-shared-segments.md) | An atomic truncation; damage that cut every log in a file; the stall after 9 GB |
 | [233 Quotas per user](233-user-quotas.md) | Holding batches and credit, and telling clients so |
+| [234 A first snapshot on full disks](234-first-snapshot-on-full-disks.md) | Why it stays refused, and what frees the log |
