@@ -218,8 +218,8 @@ class RightsTest {
     assertThat(signIn("only-read").get("quotas").getJson()).isEmpty();
 
     long startNanos = System.nanoTime();
-    user.send("POST", "logs/limited/records", MediaTypes.BYTES, new byte[20_000]).assertSuccess();
-    user.send("POST", "logs/limited/records", MediaTypes.BYTES, new byte[1]).assertSuccess();
+    user.send("POST", "logs/limited/records", "{'value':'" + "x".repeat(20_000) + "'}").assertSuccess();
+    user.send("POST", "logs/limited/records", "{'value':'x'}").assertSuccess();
 
     assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
     assertThat(admin.get("/metrics").text())
