@@ -53,3 +53,5 @@ Times include the start of the client.
 | HTTP | 34.6 s for 2 MB at 50 kB/s, whose last batch does not wait for itself | 40.1 s; 39.9 s through the proxy |
 | kcat | 39.5 s | 40.7 s |
 | Command line without a quota, at the same time | 9.1 s | 8.4 s |
+
+A user without a quota pays 21 to 25 ns of CPU per batch in `QuotaListener` (a loop of 20 million calls, four runs). Without TLS the listener is absent.
