@@ -39,8 +39,8 @@ the mark is cleared under a quota.
 
 ## Wrong guess
 
-I expected a proxy to follow 10 KB/s as smoothly as a node. It sent 107 KB at once, because its cache joins chunks up to 256 KiB and any
-credit gets a whole chunk. The average holds, so this is left.
+I expected a proxy to follow 10 KB/s as smoothly as a node. It sent 107 KB at once, and then 1 MB, because it keeps an upstream message of up to 1 MiB as one
+chunk, and any credit gets a whole chunk. The average holds, so this is left.
 
 ## Measured
 

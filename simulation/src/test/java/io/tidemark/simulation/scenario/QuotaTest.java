@@ -168,15 +168,16 @@ class QuotaTest extends Scenario {
   @Test
   void limitsTheFirstReadThroughAProxy() {
     int proxyId = cluster.addProxy(PROXY_RACK, "1MiB").getHostId();
-    storeRecords(1_000);
-    setQuota(Quota.UNLIMITED, 10 * RATE);
+    SimulatedClient writer = cluster.createClient(ClientOptions.builder().batchBytes(SEGMENT_BYTES));
+    cluster.awaitResult(appendRecords(writer, 5_000).getLast());
+    setQuota(Quota.UNLIMITED, 500 * RECORD.length());
     TailReader reader = new TailReader(this, 0, cluster.createClient(ClientOptions.builder().rack(PROXY_RACK), USER));
 
     cluster.runFor(ofSeconds(3));
 
     assertThat(reader.servingNodeId).isEqualTo(proxyId);
-    // A proxy sends up to 256 KiB in one piece.
-    assertThat(reader.nextOffset).isBetween(300L, 650L);
+    // A proxy sends up to 1 MiB in one piece.
+    assertThat(reader.nextOffset).isBetween(1_500L, 3_200L);
     reader.awaitEndOfLog();
     assertThat(reader.subscribeCount).isOne();
   }
