@@ -188,9 +188,13 @@ public final class AsyncSubscription {
     var request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local() && !requestsBarrier,
         spec.consumerName(), sharing.isBorrowing() ? 0 : window.resetCredit(), leaderEpochId, spec.filter());
     ResponseHandler handler = (response, payload) -> handleResponse(address, response, payload);
+    handler = handler.withThrottleAction(() -> {
+      timeout.cancel();
+      monitor.recordThrottle();
+      restartIdleTimer();
+    });
     exchange = (sharing.isBorrowing() ? context.connections.sendWithoutCredit(address, request, handler)
-        : context.connections.send(address, spec.nodeId(), request, List.of(),
-            handler.withThrottleAction(this::handleThrottleNotice)))
+        : context.connections.send(address, spec.nodeId(), request, List.of(), handler))
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
   }
 
@@ -229,12 +233,6 @@ public final class AsyncSubscription {
     } else {
       handleFailure(address, Failures.toFailure(response));
     }
-  }
-
-  private void handleThrottleNotice() {
-    timeout.cancel();
-    monitor.recordThrottle();
-    restartIdleTimer();
   }
 
   private void startStripesIfNeeded() {
