@@ -34,6 +34,14 @@ public interface Connection {
     send(requestId, message, List.of());
   }
 
+  /**
+   * Like {@link #send}, but may leave the encoding to the connection's event loop, which saves the time of a busier
+   * caller. Frames that are sent later may therefore leave first.
+   */
+  default void sendDeferred(long requestId, Message message) {
+    send(requestId, message);
+  }
+
   /** Like {@link #send}, but adds no framing. Only for a connection that has a {@link RawFrameListener}. */
   default void sendBytes(List<ByteBuf> bytes) {
     throw new UnsupportedOperationException(getClass().getSimpleName() + " carries only native frames");

@@ -47,10 +47,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Sequencer {
   /**
-   * Proposals that arrive while this many rounds are uncommitted share the next round. More rounds only queue behind
-   * the replicas' flushes, and cost more system calls; see journal/decisions/25-append-path.md.
+   * Proposals that arrive while this many rounds are uncommitted share the next round. One can be on its way to the
+   * replicas, one in their flushes and one reported. More only queue, and cost more system calls; see
+   * journal/decisions/221-append-path-by-random-switches.md.
    */
-  private static final int MAX_ROUNDS_IN_FLIGHT = 2;
+  private static final int MAX_ROUNDS_IN_FLIGHT = 3;
   /**
    * The same while many logs compete, and the fixed cost of an entry limits the throughput; see
    * journal/measurements/60-many-logs-profile.md.

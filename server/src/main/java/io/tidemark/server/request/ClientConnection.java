@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.replica.ReplicaManager;
@@ -34,7 +35,10 @@ final class ClientConnection implements ConnectionListener {
       connection.close();
       return;
     }
-    Responder sender = (response, responsePayload) -> connection.send(requestId, response, responsePayload);
+    // A log's loop answers all batches of a round before it starts the next. These responses have no payload.
+    Responder sender = message instanceof LogRequest.Append || message instanceof LogRequest.ConditionalAppend
+        ? (response, _) -> connection.sendDeferred(requestId, response)
+        : (response, responsePayload) -> connection.send(requestId, response, responsePayload);
     Optional<Failure> refusal = RequiredFields.checkRequest(message, nodeDirectory.getClusterFormat());
     if (refusal.isPresent()) {
       sender.respond(refusal.get());

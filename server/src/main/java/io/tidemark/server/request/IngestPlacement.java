@@ -16,11 +16,14 @@ final class IngestPlacement {
   private final EventLoop logLoop;
   private final EventLoop ingestLoop;
   private long returnNanos;
+  private long lastBatchNanos;
+  private boolean onLogLoop;
 
   IngestPlacement(EventLoop logLoop, EventLoop ingestLoop) {
     this.logLoop = logLoop;
     this.ingestLoop = ingestLoop;
     returnNanos = logLoop.getNanoTime();
+    lastBatchNanos = returnNanos - RETURN_DELAY_NANOS;
   }
 
   /** Returns the loop for the batches after this one. Decompression is never worth the time of the log's loop. */
@@ -30,9 +33,13 @@ final class IngestPlacement {
         // The connections of the other ingest loop return at the same time.
         ? logLoop.getUtilization() + ingestLoop.getUtilization() > MAX_UTILIZATION / 2
         : logLoop.getUtilization() > MAX_UTILIZATION;
-    if (isBusy || isCompressed) {
+    // The first batch may be one of a backlog that all producers bring to a new leader, whose loop was idle until now.
+    boolean isFirstBatch = !onLogLoop && now - lastBatchNanos >= RETURN_DELAY_NANOS;
+    if (isBusy || isCompressed || isFirstBatch) {
       returnNanos = now + RETURN_DELAY_NANOS;
     }
-    return now - returnNanos < 0 ? ingestLoop : logLoop;
+    lastBatchNanos = now;
+    onLogLoop = now - returnNanos >= 0;
+    return onLogLoop ? logLoop : ingestLoop;
   }
 }

@@ -12,7 +12,22 @@ final class IngestPlacementTest {
   private long nowNanos;
 
   @Test
+  void startsOnTheIngestLoopAlsoAfterAnIdleInterval() {
+    assertThat(placement.chooseLoop(false)).isSameAs(ingestLoop);
+    nowNanos += 10 * IngestPlacement.RETURN_DELAY_NANOS;
+    assertThat(placement.chooseLoop(false)).isSameAs(ingestLoop);
+  }
+
+  @Test
+  void staysOnTheLogLoopWhileIdle() {
+    moveToLogLoop();
+    nowNanos += 10 * IngestPlacement.RETURN_DELAY_NANOS;
+    assertThat(placement.chooseLoop(false)).isSameAs(logLoop);
+  }
+
+  @Test
   void leavesTheLogLoopOnlyWhenItIsBusy() {
+    moveToLogLoop();
     logLoop.utilization = 0.45;
     assertThat(placement.chooseLoop(false)).isSameAs(logLoop);
     logLoop.utilization = 0.55;
@@ -39,8 +54,17 @@ final class IngestPlacementTest {
 
   @Test
   void keepsDecompressionOffTheLogLoop() {
+    moveToLogLoop();
     assertThat(placement.chooseLoop(true)).isSameAs(ingestLoop);
     assertThat(placement.chooseLoop(false)).isSameAs(ingestLoop);
+  }
+
+  private void moveToLogLoop() {
+    for (int step = 0; step < 2; step++) {
+      assertThat(placement.chooseLoop(false)).isSameAs(ingestLoop);
+      nowNanos += IngestPlacement.RETURN_DELAY_NANOS / 2;
+    }
+    assertThat(placement.chooseLoop(false)).isSameAs(logLoop);
   }
 
   private final class FakeLoop implements EventLoop {

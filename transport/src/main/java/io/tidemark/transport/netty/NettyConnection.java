@@ -87,6 +87,11 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public void sendDeferred(long requestId, Message message) {
+    runOnLoop(() -> send(requestId, message));
+  }
+
+  @Override
   public void sendBytes(List<ByteBuf> bytes) {
     onFrameQueued(outboundQueue.addBytes(bytes));
   }
