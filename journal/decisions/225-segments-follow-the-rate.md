@@ -22,3 +22,22 @@ segments a second, each with a checkpoint, an index and a deletion. The busiest 
 
 The leader marks each segment's first entry, so no format changes. A cut ends at a segment's start, and could have left almost nothing of `retain-bytes`.
 It now keeps an enlarged segment until all of it is older, so such a log holds up to 1/32 of its budget more.
+
+## Equal partitions did not share their flushes
+
+A log with 1/32 of its node's bytes counted as hot and flushed its own segment. Each of a node's 25 equal partitions was therefore hot. The limit is now an eighth, so a disk
+has at most eight streams of small flushes. The price: with 9 to 32 equal logs on a busy disk, records that outlive the shared segments are now written twice.
+
+## Measurements
+
+Five nodes with one event loop and a loop device each, 25 partitions, 100 producers, 50,000 records/s. One run each, all verified. Times are in ms; cores omit the compiler.
+
+| Machine | Variant, each including the earlier ones | p50 | p99 | Writes/s of a device | Cores: maintenance, writing, event loops |
+| --- | --- | --- | --- | --- | --- |
+| Loaded | Before | 106 | 478 | 2,562 | 1.62, 0.72, 2.18 |
+| | Larger segments | 58 | 242 | 4,014 | 0.16, 0.59, 2.19 |
+| | Hot from a quarter | 14 | 50 | 1,003 | Under 0.2, 0.26, 2.13 |
+| Quiet | Before | 17.5 | 63 | 6,813 | 2.41, 1.79, 4.08 |
+| | Larger segments, and hot from an eighth | 8.7 | 26 | 2,268 | Under 0.5, 0.74, 3.37 |
+
+On the loaded machine, the old segments with `shared-flush=always` had 33 and 312. A further run there stalled for 16 s, at a load average of 250; its logs were not kept.

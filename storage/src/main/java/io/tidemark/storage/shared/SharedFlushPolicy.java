@@ -6,8 +6,11 @@ package io.tidemark.storage.shared;
  * Storage has no clock, so time is measured in bytes. Used on the replica's event loop.
  */
 public final class SharedFlushPolicy {
-  /** A log with at least this fraction of the node's bytes flushes its own segment. */
-  private static final int HOT_SHARE_DIVISOR = 32;
+  /**
+   * A log with at least this fraction of the node's bytes flushes its own segment. That bounds the streams of small
+   * flushes on one disk; see journal/decisions/225-segments-follow-the-rate.md.
+   */
+  private static final int HOT_SHARE_DIVISOR = 8;
   /**
    * Writing this much twice takes a disk longer than a flush of its own. Flushes grow when the disk falls behind, so
    * the bytes that it must write then shrink; see journal/measurements/61-many-logs-under-overload.md.
