@@ -115,3 +115,4 @@
 | [220 Strict tests of shared segments](220-strict-tests-of-shared-segments.md) | An atomic truncation; damage that cut every log in a file; the stall after 9 GB |
 | [233 Quotas per user](233-user-quotas.md) | Holding batches and credit, and telling clients so |
 | [234 A first snapshot on full disks](234-first-snapshot-on-full-disks.md) | Why it stays refused, and what frees the log |
+| [226 One request per node](226-one-request-per-node.md) | Groups of appends with separate replies, and their small gain |

@@ -1,5 +1,6 @@
 package io.tidemark.client.internal;
 
+import io.tidemark.protocol.message.AppendGroup;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lets the sessions of a client that appends to many logs send in rounds, so that their batches share one wakeup of the
- * event loop and one write per node. One busy log batches by itself, and is never delayed. See
+ * event loop and one request per node. One busy log batches by itself, and is never delayed. See
  * journal/decisions/182-producer-rounds.md. Thread-safe.
  */
 final class AppendPacer {
@@ -25,7 +26,8 @@ final class AppendPacer {
   private List<Runnable> waitingTasks = new ArrayList<>();
   private long windowStartNanos;
   private int windowBatchCount;
-  private boolean pacing;
+  private volatile boolean pacing;
+  private volatile boolean groupsAllowed;
   private long nextRoundNanos;
 
   AppendPacer(EventLoop loop) {
@@ -46,6 +48,16 @@ final class AppendPacer {
     if (waitingTasks.size() == 1) {
       loop.schedule(Math.max(0, nextRoundNanos - nowNanos), () -> startRound().forEach(Runnable::run));
     }
+  }
+
+  /** Records whether the cluster's nodes accept an {@link AppendGroup}, as the newest session shows. */
+  void setGroupsAllowed(boolean isAllowed) {
+    groupsAllowed = isAllowed;
+  }
+
+  /** Returns whether the batches of a round are sent as one request per node. */
+  boolean isGrouping() {
+    return pacing && groupsAllowed;
   }
 
   private void countBatch(long logId, long nowNanos) {

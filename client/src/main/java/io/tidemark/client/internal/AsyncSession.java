@@ -33,6 +33,7 @@ public final class AsyncSession {
     this.opened = opened;
     sender = new BatchSender(client.getContext(), location, opened);
     buffer = sender.getBuffer();
+    client.getContext().appendPacer.setGroupsAllowed(opened.allowsAppendGroups());
   }
 
   public long getSessionId() {

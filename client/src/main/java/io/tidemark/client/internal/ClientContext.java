@@ -62,7 +62,7 @@ final class ClientContext {
     connections = new ConnectionPool(network, loop, cluster, contacts);
     leaderDiscovery = new LeaderDiscovery(loop, connections, routes);
     proxies = new ProxyLocator(this, loop);
-    appendPacer = new AppendPacer(loop);
+    appendPacer = connections.getAppendPacer();
   }
 
   /** Starts an operation in a later task, or returns false if the client is closed. Callable from any thread. */

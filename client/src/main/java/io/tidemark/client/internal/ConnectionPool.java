@@ -38,6 +38,7 @@ final class ConnectionPool {
   private final Map<Address, NodeConnection> bulkConnections = new LinkedHashMap<>();
   private final Map<Address, Long> failureNanos = new HashMap<>();
   private final Timer idleCheck;
+  private final AppendPacer appendPacer;
   /** By node, why it refused the last handshake. */
   private final Map<Address, Failure> refusals = new HashMap<>();
   private final Set<Address> otherClusterAddresses = new HashSet<>();
@@ -50,6 +51,11 @@ final class ConnectionPool {
     this.network = network;
     this.loop = loop;
     idleCheck = new Timer(loop, this::closeIdleConnections);
+    appendPacer = new AppendPacer(loop);
+  }
+
+  AppendPacer getAppendPacer() {
+    return appendPacer;
   }
 
   /** Returns the cluster's UUID, or the bootstrap addresses if its nodes state none. */

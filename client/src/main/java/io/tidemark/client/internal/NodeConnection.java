@@ -40,6 +40,7 @@ final class NodeConnection implements ConnectionListener {
   private final Map<Long, Exchange> exchanges = new LinkedHashMap<>();
   private final Timer silenceCheck;
   private final Connection connection;
+  private final AppendGrouper grouper;
   private long lastRequestId;
   private long checkedRequestId;
   private long lastActivityNanos;
@@ -64,6 +65,7 @@ final class NodeConnection implements ConnectionListener {
     lastAppendedNanos = loop.getNanoTime() - DEFAULT_SILENCE_LIMIT_NANOS;
     lastReceivedNanos = loop.getNanoTime();
     connection = network.connect(address, loop, this);
+    grouper = new AppendGrouper(loop, connection, pool.getAppendPacer()::isGrouping);
   }
 
   EventLoop getEventLoop() {
@@ -110,7 +112,7 @@ final class NodeConnection implements ConnectionListener {
   }
 
   void sendFrame(long requestId, Message message, List<ByteBuf> payload) {
-    connection.send(requestId, message, payload);
+    grouper.sendFrame(requestId, message, payload);
   }
 
   void removeExchange(long requestId) {

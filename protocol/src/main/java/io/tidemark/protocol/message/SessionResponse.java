@@ -45,6 +45,11 @@ public sealed interface SessionResponse extends Response {
       return Math.max(windowBatches, Limits.FORMAT_2_SESSION_WINDOW_BATCHES);
     }
 
+    /** Returns whether every node accepts an {@link AppendGroup}. Only a log of format 3 states its window. */
+    public boolean allowsAppendGroups() {
+      return windowBatches > 0;
+    }
+
     public SessionOpened withNumbers(SequenceRanges newNumbers) {
       return new SessionOpened(sessionId, lastNumber, maxRecordBytes, newNumbers, sessionToken, listsBatches,
           windowBatches);

@@ -2,6 +2,7 @@ package io.tidemark.server.request;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.AppendGroup;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Handshake;
 import io.tidemark.protocol.message.Message;
@@ -25,9 +26,10 @@ import java.util.stream.Stream;
  * {@link AppendHandlers}, which {@link RequestRouter} calls once. Immutable.
  */
 final class RequestTable {
-  /** The security layer answers the last two before they reach this table. The others are not requests. */
+  /** The security layer handles the last three before they reach this table. The others are not requests. */
   private static final Set<Class<?>> EXCLUDED_TYPES =
-      Set.of(Response.class, PeerMessage.class, Handshake.class, AccessRequest.class, ProxyRequest.ReaderCheck.class);
+      Set.of(Response.class, PeerMessage.class, Handshake.class, AccessRequest.class, ProxyRequest.ReaderCheck.class,
+          AppendGroup.class);
   private static final Registration REJECTION =
       new Registration(true, (message, context) -> context.responder().respond(
           Failure.of(ErrorCode.MALFORMED_REQUEST, message.getClass().getSimpleName() + " is not a client request")));

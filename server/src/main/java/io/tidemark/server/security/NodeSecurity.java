@@ -79,7 +79,8 @@ public final class NodeSecurity implements ConnectionGate {
   /** Returns the listener of a native connection, which passes to {@code target} only what its identity may send. */
   public ConnectionListener guardConnection(Connection connection, ConnectionListener target,
       ClusterIdentity identity) {
-    return new HandshakeListener(this, connection, target, client -> guardRequests(client, target),
+    return new HandshakeListener(this, connection, target,
+        client -> new AppendGroupSplitter(guardRequests(client, target)),
         identity::acceptHandshake);
   }
 

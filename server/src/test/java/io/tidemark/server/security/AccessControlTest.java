@@ -18,6 +18,7 @@ import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.codec.MessageGenerator;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessRequest;
+import io.tidemark.protocol.message.AppendGroup;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
@@ -311,6 +312,7 @@ class AccessControlTest {
   private static List<Message> listRequests(Right right) {
     return switch (right) {
       case APPEND -> List.of(new LogRequest.Append(logId, 1, 0, -1, -1), new LogRequest.Produce(logId),
+          new AppendGroup(List.of(new AppendGroup.Part(new LogRequest.Append(logId, 1, 0, -1, -1), 0))),
           createControl(new SessionCommand.OpenSession("name")), createControl(new SessionCommand.CloseSession(1, 1)));
       case READ ->
           List.of(new LogRequest.Subscribe(logId, 0, true, "", 1),

@@ -8,6 +8,7 @@ import io.netty.buffer.UnpooledHeapByteBuf;
 import io.netty.util.NetUtil;
 import io.tidemark.protocol.frame.ConsensusBatches;
 import io.tidemark.protocol.frame.FrameCodec;
+import io.tidemark.protocol.message.AppendGroup;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
@@ -74,6 +75,8 @@ final class SimulatedConnection implements Connection {
     ByteBuf sentPayload = Unpooled.wrappedBuffer(frame, frame.length - payloadBytes, payloadBytes);
     if (message instanceof PeerMessage.ConsensusBatch batch) {
       transmitBatch(requestId, batch, sentPayload);
+    } else if (message instanceof AppendGroup group) {
+      transmitGroup(requestId, group, sentPayload, frame);
     } else if (routeFrame(requestId, message, sentPayload, frame)) {
       transmitFrame(frame);
     }
@@ -91,6 +94,23 @@ final class SimulatedConnection implements Connection {
     });
     transmitFrame(encodeFrame(requestId, new PeerMessage.ConsensusBatch(ByteBufUtil.getBytes(messages)),
         List.of(payloads), payloads.readableBytes()));
+  }
+
+  /** Observers and rules apply to each part by itself. Once a rule takes one, the others continue as single frames. */
+  private void transmitGroup(long requestId, AppendGroup group, ByteBuf payload, byte[] groupFrame) {
+    List<byte[]> frames = new ArrayList<>();
+    group.splitParts(requestId, payload, (partId, append, batch) -> {
+      byte[] frame = encodeFrame(partId, append, List.of(batch.copy()), batch.readableBytes());
+      if (routeFrame(partId, append, batch, frame)) {
+        frames.add(frame);
+      }
+    });
+    if (frames.size() == group.parts().size()) {
+      network.countAppendGroup();
+      transmitFrame(groupFrame);
+    } else {
+      frames.forEach(this::transmitFrame);
+    }
   }
 
   private boolean routeFrame(long requestId, Message message, ByteBuf payload, byte[] frame) {

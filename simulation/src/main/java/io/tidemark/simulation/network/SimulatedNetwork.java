@@ -40,6 +40,7 @@ public final class SimulatedNetwork {
   private final BandwidthLimits bandwidthLimits = new BandwidthLimits();
   private NetworkConditions conditions;
   private long nextConnectionId;
+  private long appendGroupCount;
 
   public SimulatedNetwork(Scheduler scheduler, Trace trace, NetworkConditions conditions) {
     this.scheduler = scheduler;
@@ -138,6 +139,15 @@ public final class SimulatedNetwork {
   public void retransmit() {
     retransmissions.forEach(retry -> scheduler.schedule(random.drawNanos(0.1, 50), retry));
     retransmissions.clear();
+  }
+
+  /** Returns the number of groups of appends that were sent. Observers see only their parts. */
+  public long getAppendGroupCount() {
+    return appendGroupCount;
+  }
+
+  void countAppendGroup() {
+    appendGroupCount++;
   }
 
   Scheduler getScheduler() {
