@@ -246,14 +246,17 @@ public final class FanOut {
     if (startOffset == LogRequest.FROM_FLOOR) {
       startOffset = source.getFloor().offset();
     }
-    if (startOffset < 0 || (startOffset > endOffset && !request.local())) {
+    boolean isBeyondEnd = startOffset > endOffset && !request.local();
+    // A reader with a leader epoch id has seen the records before its offset, so only a restore can have removed them.
+    boolean hasEpochId = request.leaderEpochId() != LeaderEpochIndex.UNKNOWN;
+    if (startOffset < 0 || (isBeyondEnd && !hasEpochId)) {
       subscription.fail(Failure.of(ErrorCode.OFFSET_OUT_OF_RANGE, "offset " + startOffset + " is outside log "
           + context.logName() + "; read from an offset between " + source.getFloor().offset()
           + " and " + endOffset));
-    } else if (startOffset > endOffset && request.leaderEpochId() != LeaderEpochIndex.UNKNOWN) {
+    } else if (startOffset > endOffset && request.local() && hasEpochId) {
       subscription.fail(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, context.serverName() + " has log "
           + context.logName() + " only up to offset " + endOffset + ", not up to " + startOffset));
-    } else if (source.hasDiverged(startOffset, request.leaderEpochId())) {
+    } else if (isBeyondEnd || source.hasDiverged(startOffset, request.leaderEpochId())) {
       subscription.fail(Failure.of(ErrorCode.HISTORY_DIVERGED, "the records of log " + context.logName()
           + " below offset " + startOffset + " are not those that were read: the log was restored from an older copy."
           + " Discard what was built from them, and read it again"));

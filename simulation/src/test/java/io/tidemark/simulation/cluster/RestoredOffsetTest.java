@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
@@ -14,6 +15,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Precondition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -25,6 +27,20 @@ class RestoredOffsetTest extends RestoreScenario {
       new SnapshotCommand.PublishExternalSnapshot(2, "state", "file:/state", 0, ""),
       new ConsumerCommand.RegisterConsumer("search", 2, false, "", ""),
       new ConsumerCommand.Checkpoint("ledger", ConsumerCommand.Checkpoint.ANY_EPOCH, 2), new PolicyCommand.Trim(2));
+
+  @Test
+  void readerBeyondTheEndOfARestoredLogIsToldOfTheRestore() {
+    Response.LogLocation log = startWithOneRecord();
+    backUpNodes(FOUNDER_IDS);
+    appendValue(log, "discarded");
+    var following = cluster.client.readRecords(log, SubscriptionSpec.followFrom(0));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    restoreWithoutReboot();
+
+    assertThatThrownBy(() -> awaitResult(following)).cause().hasFieldOrPropertyWithValue("code",
+        ErrorCode.HISTORY_DIVERGED);
+  }
 
   @Test
   void offsetAboveARestoreNeedsALeaderEpochIdOfTheNewRecords() {
