@@ -99,6 +99,7 @@ class ReadProxyTest extends Scenario {
       default -> cutProxyFromNodes();
     }
     producer.appendFor(ofSeconds(4));
+    assertThat(reader.servingNodeId).isNotEqualTo(proxy.getHostId());
     producer.awaitOutcomes();
     reader.awaitEndOfLog();
     assertThat(reader.servingNodeId).isNotEqualTo(proxy.getHostId());

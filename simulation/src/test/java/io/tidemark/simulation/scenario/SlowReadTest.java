@@ -67,7 +67,9 @@ class SlowReadTest extends Scenario {
       cluster.awaitResult(producer.startAppend(128 << 10));
     }
 
-    reader.awaitEndOfLog();
+    // The client's own check for a stalled subscription takes at least 6 s.
+    cluster.runFor(OBSERVATION_TIME);
+    assertThat(reader.nextOffset).isEqualTo(16);
     assertThat(getStatus(follower).visibleOffset()).isLessThan(16);
   }
 
