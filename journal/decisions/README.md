@@ -116,3 +116,4 @@
 | [233 Quotas per user](233-user-quotas.md) | Holding batches and credit, and telling clients so |
 | [234 A first snapshot on full disks](234-first-snapshot-on-full-disks.md) | Why it stays refused, and what frees the log |
 | [226 One request per node](226-one-request-per-node.md) | Groups of appends with separate replies, and their small gain |
+| [221 Changes switched at random](221-append-path-by-random-switches.md) | Three rounds, deferred responses and a new leader's connections; pacing and cumulative acknowledgements lose; the slowest appends |
