@@ -63,11 +63,12 @@ class MonitoringTest {
       metrics = api.get("/metrics").text();
     }
     String alerts = Files.readString(HOME.resolve("conf/prometheus/alerts.yml"));
-    String manual = Files.readString(HOME.resolve("docs/guide/monitoring.md"));
+    String metricsPage = Files.readString(HOME.resolve("docs/reference/metrics.md"));
+    String runbooks = Files.readString(HOME.resolve("docs/guide/monitoring.md"));
 
     assertThat(findAll("(tidemark_\\w+)", metrics)).containsAll(findAll("(tidemark_\\w+)", alerts));
-    assertThat(findAll("`(tidemark_\\w+)`", manual)).isEqualTo(findAll("# TYPE (tidemark_\\w+)", metrics));
-    assertThat(findAll("### (Tidemark\\w+)", manual)).isNotEmpty().isEqualTo(findAll("alert: (\\w+)", alerts));
+    assertThat(findAll("`(tidemark_\\w+)`", metricsPage)).isEqualTo(findAll("# TYPE (tidemark_\\w+)", metrics));
+    assertThat(findAll("### (Tidemark\\w+)", runbooks)).isNotEmpty().isEqualTo(findAll("alert: (\\w+)", alerts));
   }
 
   @Test
