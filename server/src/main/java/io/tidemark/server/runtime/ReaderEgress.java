@@ -33,6 +33,7 @@ public final class ReaderEgress {
   /** Where the last turn of each host ends, while any turn waits. */
   private final Map<String, Long> endBytesByHost = new HashMap<>();
   private final ReaderRateController controller = new ReaderRateController();
+  private final StandingDelay delay = new StandingDelay();
   private volatile double limit = ReaderRateController.UNLIMITED;
   /** When the turns granted so far will have been paid for. */
   private long paidNanos;
@@ -42,8 +43,6 @@ public final class ReaderEgress {
   private boolean sampling;
   private long sampleStartNanos;
   private long entryBytes;
-  /** Weighted by size, so that quiet logs, whose leaders have other clocks, add no noise. */
-  private double ageSumMillis;
 
   public ReaderEgress(EventLoop timerLoop) {
     this.timerLoop = timerLoop;
@@ -65,7 +64,7 @@ public final class ReaderEgress {
       timerLoop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
     }
     entryBytes += sizeBytes;
-    ageSumMillis += (double) ageMillis * sizeBytes;
+    delay.addEntry(sizeBytes, ageMillis, timerLoop.getNanoTime());
   }
 
   /** Counts bytes that were passed to a reader's connection, on which {@code queuedBytes} were still waiting. */
@@ -112,12 +111,11 @@ public final class ReaderEgress {
   private synchronized void takeSample() {
     long elapsedNanos = timerLoop.getNanoTime() - sampleStartNanos;
     if (entryBytes > 0) {
-      limit = controller.addSample(ageSumMillis / entryBytes, sentBytes.sumThenReset() * 1e9 / elapsedNanos,
+      limit = controller.addSample(delay.takeDelayMillis(), sentBytes.sumThenReset() * 1e9 / elapsedNanos,
           entryBytes * 1e9 / elapsedNanos, hasBacklog);
       hasBacklog = false;
       sampleStartNanos += elapsedNanos;
       entryBytes = 0;
-      ageSumMillis = 0;
     } else if (elapsedNanos > IDLE_TIMEOUT_NANOS) {
       controller.removeLimit();
       limit = ReaderRateController.UNLIMITED;

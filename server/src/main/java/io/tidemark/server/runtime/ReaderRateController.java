@@ -29,6 +29,9 @@ final class ReaderRateController {
   private static final double DECREASE_FACTOR = 0.7;
   /** The relative increase per sample grows by this much with each undelayed sample. */
   private static final double INCREASE_STEP = 0.002;
+  /** After a delay has ended, the limit returns at this factor per sample to a part of the rate that preceded it. */
+  private static final double RECOVERY_FACTOR = 1.3;
+  private static final double RECOVERED_FRACTION = 0.65;
   /** At the lowest limit, one reader of every log still catches up. */
   private static final double MIN_APPEND_RATE_MULTIPLE = 1.2;
   /** Readers that take less do not congest even a link of 1 Gbit/s. */
@@ -37,6 +40,7 @@ final class ReaderRateController {
   private final Deque<Double> recentDelays = new ArrayDeque<>();
   private double baselineMillis = Double.NaN;
   private double limit = UNLIMITED;
+  private double recoveryLimit;
   private double meanReaderRate;
   private double meanAppendRate;
   private int delayedCount;
@@ -48,7 +52,7 @@ final class ReaderRateController {
   /**
    * Takes the sample of an interval of about 100 ms, and returns the limit. All rates are in bytes per second.
    *
-   * @param delayMillis the mean age of the applied entries, which includes the offset of the leaders' clocks
+   * @param delayMillis the standing age of the applied entries, which includes the offset of the leaders' clocks
    * @param hasBacklog whether any records waited for a full socket
    */
   double addSample(double delayMillis, double readerRate, double appendRate, boolean hasBacklog) {
@@ -61,6 +65,9 @@ final class ReaderRateController {
         + (hasBacklog || limit != UNLIMITED ? TOLERANCE_MILLIS : UNCONGESTED_TOLERANCE_MILLIS);
     delayedCount = isDelayed ? delayedCount + 1 : 0;
     undelayedCount = isDelayed || remainingHoldCount > 0 ? 0 : undelayedCount + 1;
+    if (delayedCount == 1 && remainingHoldCount == 0) {
+      recoveryLimit = RECOVERED_FRACTION * Math.min(limit, Math.max(readerRate, meanReaderRate));
+    }
     if (limit != UNLIMITED) {
       adjustLimit(isDelayed, minLimit);
     } else if (delayedCount >= ONSET_SAMPLE_COUNT && readerRate > minLimit) {
@@ -106,7 +113,8 @@ final class ReaderRateController {
     } else if (limit > 2 * meanReaderRate && undelayedCount >= WINDOW_SAMPLE_COUNT) {
       removeLimit();
     } else if (!isDraining()) {
-      limit = Math.max(minLimit, limit * (1 + INCREASE_STEP * undelayedCount));
+      limit = Math.max(Math.max(minLimit, limit * (1 + INCREASE_STEP * undelayedCount)),
+          Math.min(recoveryLimit, RECOVERY_FACTOR * limit));
     }
   }
 

@@ -57,6 +57,17 @@ class ReaderRateControllerTest {
   }
 
   @Test
+  void restoresMostOfTheRateSoonAfterADelayWithAnotherCause() {
+    runFor(10, 4 * APPEND_RATE, 0);
+    runFor(1, 4 * APPEND_RATE, 80);
+    assertThat(limit).isLessThan(1.5 * APPEND_RATE);
+
+    runFor(1.5, 4 * APPEND_RATE, 0);
+
+    assertThat(limit).isGreaterThan(2.5 * APPEND_RATE);
+  }
+
+  @Test
   void neverLimitsOneReaderOfTheStream() {
     runFor(10, APPEND_RATE, 0);
     runFor(10, APPEND_RATE, 500);

@@ -38,8 +38,12 @@ final class TailReader implements SubscriptionListener {
   }
 
   TailReader(Scenario scenario, long fromOffset, SimulatedClient host, AsyncClient client) {
+    this(scenario, SubscriptionSpec.followFrom(fromOffset), host, client);
+  }
+
+  TailReader(Scenario scenario, SubscriptionSpec spec, SimulatedClient host, AsyncClient client) {
     this.scenario = scenario;
-    nextOffset = fromOffset;
+    nextOffset = spec.fromOffset();
     hostId = host.getHostId();
     scenario.cluster.getNetwork().addObserver(frame -> {
       if (frame.receiverId() == host.getHostId() && frame.message() instanceof ReadResponse.Subscribed) {
@@ -47,7 +51,7 @@ final class TailReader implements SubscriptionListener {
         subscribeCount++;
       }
     });
-    subscription = client.subscribe(scenario.log, SubscriptionSpec.followFrom(fromOffset), this);
+    subscription = client.subscribe(scenario.log, spec, this);
   }
 
   @Override

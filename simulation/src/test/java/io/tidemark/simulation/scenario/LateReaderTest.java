@@ -1,0 +1,59 @@
+package io.tidemark.simulation.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.simulation.cluster.SimulatedProxy;
+import java.util.Optional;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Readers that have fallen behind their proxy's cache, on links of which none carries the stream. */
+@Tag("long")
+class LateReaderTest extends StripedReadScenario {
+  private static final int READER_COUNT = 6;
+  private static final double STREAM_BYTES_PER_SECOND = 15e6;
+
+  private long proxyBytes;
+
+  LateReaderTest() {
+    super(Environment.NETWORK_NAMESPACES);
+  }
+
+  @Test
+  void readersAtDifferentOffsetsShareOneStreamAndReturnToTheCache() {
+    SimulatedProxy proxy = cluster.addProxy("readers", "8MiB");
+    limitLinks(proxy.getHostId());
+    cluster.runFor(ofSeconds(1));
+    var currentReader = startReader(proxy, 0);
+    runLoad(1, ofMillis(2_000));
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.receiverId() == proxy.getHostId() && frame.message() instanceof ReadResponse.Records) {
+        proxyBytes += frame.payload().readableBytes();
+      }
+    });
+    for (int index = 0; index < READER_COUNT; index++) {
+      readers.add(startReader(proxy, 3_000L * index));
+    }
+
+    int elapsedMillis = 0;
+    for (; readers.stream().anyMatch(reader -> reader.nextOffset < currentReader.nextOffset); elapsedMillis += 100) {
+      assertThat(elapsedMillis).as("milliseconds until all readers are current").isLessThan(8_000);
+      runLoad(0.5, ofMillis(100));
+    }
+
+    // The backlog and the new records once each for the late readers, and the new records for the cache.
+    double neededBytes = STREAM_BYTES_PER_SECOND * (2 + elapsedMillis / 1e3);
+    assertThat(proxyBytes / neededBytes).isLessThan(1.6);
+  }
+
+  private TailReader startReader(SimulatedProxy proxy, long fromOffset) {
+    var host = cluster.createClient(ClientOptions.builder());
+    return new TailReader(this, SubscriptionSpec.followFrom(fromOffset).withProxy(Optional.of(proxy.getAddress())), host,
+        host.getAsyncClient());
+  }
+}
