@@ -11,14 +11,11 @@ import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 
 /** One subscription's view of its connection, whose records wait for the node's {@link ReaderEgress}. */
 public final class PacedConnection implements Connection {
   /** A turn covers several small frames, since it takes two handoffs between threads. */
   private static final int MAX_TURN_BYTES = 1 << 20;
-  /** The frames of one burst queue behind each other until the event loop writes them, however fast the network is. */
-  private static final long MAX_BURST_GAP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private record Frame(long requestId, Message message, List<ByteBuf> payload, long sizeBytes) {}
 
@@ -28,14 +25,11 @@ public final class PacedConnection implements Connection {
   /** The first ones have requested a turn. Used on the connection's event loop. */
   private final Deque<Frame> frames = new ArrayDeque<>();
   private long waitingBytes;
-  private long lastSendNanos;
-  private long queuedBytesBeforeBurst;
   private volatile boolean ended;
 
   public PacedConnection(Connection connection, ReaderEgress egress) {
     this.connection = connection;
     this.egress = egress;
-    lastSendNanos = connection.getEventLoop().getNanoTime();
     InetAddress peer = NetUtil.createInetAddressFromIpAddressString(connection.getPeerHost());
     usesNetwork = peer != null && !peer.isLoopbackAddress();
   }
@@ -126,12 +120,7 @@ public final class PacedConnection implements Connection {
   private void sendFirstFrame() {
     Frame frame = frames.remove();
     waitingBytes -= frame.sizeBytes();
-    long nowNanos = getEventLoop().getNanoTime();
-    if (nowNanos - lastSendNanos > MAX_BURST_GAP_NANOS) {
-      queuedBytesBeforeBurst = connection.getQueuedBytes();
-    }
-    lastSendNanos = nowNanos;
-    egress.recordSentBytes(frame.sizeBytes(), Math.min(queuedBytesBeforeBurst, connection.getQueuedBytes()));
+    egress.recordSentBytes(frame.sizeBytes(), connection.getQueuedBytes());
     connection.send(frame.requestId(), frame.message(), frame.payload());
   }
 }

@@ -23,15 +23,12 @@ public final class ReaderEgress {
   /** Unused rate accumulates for this long, which makes up for late timers. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MIN_BACKLOG_BYTES = 256 << 10;
-  /** A few readers with full sockets are slow themselves. */
-  private static final double MIN_BACKLOG_FRACTION = 0.25;
 
   /** Turns are granted in the order of {@code startBytes}, which is a position in the bytes sent to one host. */
   private record Turn(long startBytes, long sizeBytes, BooleanSupplier send) {}
 
   private final EventLoop timerLoop;
   private final LongAdder sentBytes = new LongAdder();
-  private final LongAdder backloggedBytes = new LongAdder();
   private final Queue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::startBytes));
   /** Where the last turn of each host ends, while any turn waits. */
   private final Map<String, Long> endBytesByHost = new HashMap<>();
@@ -42,6 +39,7 @@ public final class ReaderEgress {
   private long paidNanos;
   /** The start of the latest granted turn. */
   private long grantedStartBytes;
+  private volatile boolean hasBacklog;
   private boolean sampling;
   private long sampleStartNanos;
   private long entryBytes;
@@ -63,17 +61,16 @@ public final class ReaderEgress {
       sampling = true;
       sampleStartNanos = timerLoop.getNanoTime();
       sentBytes.reset();
-      backloggedBytes.reset();
       timerLoop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
     }
     entryBytes += sizeBytes;
     delay.addEntry(sizeBytes, ageMillis, timerLoop.getNanoTime());
   }
 
-  /** Counts bytes that were passed to a reader's connection, where {@code queuedBytes} of earlier bursts waited. */
+  /** Counts bytes that were passed to a reader's connection, on which {@code queuedBytes} were still waiting. */
   public void recordSentBytes(long sizeBytes, long queuedBytes) {
     if (queuedBytes > MIN_BACKLOG_BYTES) {
-      backloggedBytes.add(sizeBytes);
+      hasBacklog = true;
     }
     sentBytes.add(sizeBytes);
   }
@@ -114,10 +111,9 @@ public final class ReaderEgress {
   private synchronized void takeSample() {
     long elapsedNanos = timerLoop.getNanoTime() - sampleStartNanos;
     if (entryBytes > 0) {
-      long readerBytes = sentBytes.sumThenReset();
-      boolean hasBacklog = backloggedBytes.sumThenReset() > MIN_BACKLOG_FRACTION * readerBytes;
-      limit = controller.addSample(delay.takeDelayMillis(), readerBytes * 1e9 / elapsedNanos,
+      limit = controller.addSample(delay.takeDelayMillis(), sentBytes.sumThenReset() * 1e9 / elapsedNanos,
           entryBytes * 1e9 / elapsedNanos, hasBacklog);
+      hasBacklog = false;
       sampleStartNanos += elapsedNanos;
       entryBytes = 0;
     } else if (elapsedNanos > IDLE_TIMEOUT_NANOS) {

@@ -14,7 +14,7 @@ final class ReaderRateController {
   static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   private static final double TOLERANCE_MILLIS = 1;
-  /** Unless readers have filled their sockets, a small delay has probably another cause, such as busy processors. */
+  /** While every reader gets all that it requests, a small delay has probably another cause. */
   private static final double UNCONGESTED_TOLERANCE_MILLIS = 50;
   /** Lets the baseline follow the drift between the leader's clock and this node's. */
   private static final double BASELINE_DRIFT_MILLIS = 0.01;
@@ -22,8 +22,6 @@ final class ReaderRateController {
   private static final int WINDOW_SAMPLE_COUNT = 10;
   /** A stalled flush or an election delays fewer samples in a row. */
   private static final int ONSET_SAMPLE_COUNT = 4;
-  /** Sockets that are full for this many samples in a row show that the network is the limit. */
-  private static final int BACKLOG_SAMPLE_COUNT = 3;
   /** How long the readers' socket buffers may keep the link busy at the lowest limit. */
   private static final int DRAIN_SAMPLE_COUNT = 25;
   private static final int FIRST_PROBE_SAMPLE_COUNT = 20;
@@ -45,9 +43,6 @@ final class ReaderRateController {
   private double recoveryLimit;
   private double meanReaderRate;
   private double meanAppendRate;
-  /** Whether the network has been the limit since the present limit began. */
-  private boolean isNetworkBound;
-  private int backlogCount;
   private int delayedCount;
   private int undelayedCount;
   private int lowRateCount;
@@ -58,7 +53,7 @@ final class ReaderRateController {
    * Takes the sample of an interval of about 100 ms, and returns the limit. All rates are in bytes per second.
    *
    * @param delayMillis the standing age of the applied entries, which includes the offset of the leaders' clocks
-   * @param hasBacklog whether a large part of the records waited for full sockets
+   * @param hasBacklog whether any records waited for a full socket
    */
   double addSample(double delayMillis, double readerRate, double appendRate, boolean hasBacklog) {
     meanAppendRate += (appendRate - meanAppendRate) / (recentDelays.size() + 1);
@@ -66,10 +61,8 @@ final class ReaderRateController {
     double minLimit = Math.max(MIN_BYTES_PER_SECOND, MIN_APPEND_RATE_MULTIPLE * meanAppendRate);
     lowRateCount = Math.min(limit, readerRate) <= minLimit / DECREASE_FACTOR ? lowRateCount + 1 : 0;
     updateBaseline(delayMillis);
-    backlogCount = hasBacklog ? backlogCount + 1 : 0;
-    isNetworkBound = backlogCount >= BACKLOG_SAMPLE_COUNT || isNetworkBound && limit != UNLIMITED;
     boolean isDelayed = delayMillis > baselineMillis
-        + (hasBacklog || isNetworkBound ? TOLERANCE_MILLIS : UNCONGESTED_TOLERANCE_MILLIS);
+        + (hasBacklog || limit != UNLIMITED ? TOLERANCE_MILLIS : UNCONGESTED_TOLERANCE_MILLIS);
     delayedCount = isDelayed ? delayedCount + 1 : 0;
     undelayedCount = isDelayed || remainingHoldCount > 0 ? 0 : undelayedCount + 1;
     if (delayedCount == 1 && remainingHoldCount == 0) {
@@ -121,7 +114,7 @@ final class ReaderRateController {
       removeLimit();
     } else if (!isDraining()) {
       limit = Math.max(Math.max(minLimit, limit * (1 + INCREASE_STEP * undelayedCount)),
-          Math.min(isNetworkBound ? recoveryLimit : UNLIMITED, RECOVERY_FACTOR * limit));
+          Math.min(recoveryLimit, RECOVERY_FACTOR * limit));
     }
   }
 

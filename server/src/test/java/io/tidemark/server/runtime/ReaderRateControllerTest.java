@@ -68,17 +68,6 @@ class ReaderRateControllerTest {
   }
 
   @Test
-  void endsALimitDespiteASmallDelayIfNoSocketWasFull() {
-    runFor(10, 4 * APPEND_RATE, 0);
-    runFor(1, 4 * APPEND_RATE, 80);
-    assertThat(limit).isFinite();
-
-    runFor(2.5, 4 * APPEND_RATE, 10);
-
-    assertThat(limit).isInfinite();
-  }
-
-  @Test
   void neverLimitsOneReaderOfTheStream() {
     runFor(10, APPEND_RATE, 0);
     runFor(10, APPEND_RATE, 500);
