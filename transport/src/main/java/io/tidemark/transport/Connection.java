@@ -68,6 +68,14 @@ public interface Connection {
     return -getQueuedBytes();
   }
 
+  /**
+   * Returns the kernel's smoothed round trip, which busy processors hardly raise. It is {@link Long#MAX_VALUE} if it is
+   * unknown, or if packets were lost since the previous call.
+   */
+  default long sampleRoundTripNanos() {
+    return Long.MAX_VALUE;
+  }
+
   /** Stops or resumes reading from the socket. Frames that were already read are still delivered. */
   void setReading(boolean reading);
 

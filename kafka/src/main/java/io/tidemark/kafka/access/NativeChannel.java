@@ -140,6 +140,11 @@ public final class NativeChannel implements Connection, Executor, ForwardingPoli
   }
 
   @Override
+  public long sampleRoundTripNanos() {
+    return socket.sampleRoundTripNanos();
+  }
+
+  @Override
   public long getSendProgress() {
     return socket.getSendProgress();
   }

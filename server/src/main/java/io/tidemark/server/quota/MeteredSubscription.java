@@ -126,6 +126,11 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
   }
 
   @Override
+  public long sampleRoundTripNanos() {
+    return connection.sampleRoundTripNanos();
+  }
+
+  @Override
   public long getSendProgress() {
     return connection.getSendProgress();
   }

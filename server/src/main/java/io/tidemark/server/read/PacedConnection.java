@@ -11,11 +11,13 @@ import java.net.InetAddress;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** One subscription's view of its connection, whose records wait for the node's {@link ReaderEgress}. */
 public final class PacedConnection implements Connection {
   /** A turn covers several small frames, since it takes two handoffs between threads. */
   private static final int MAX_TURN_BYTES = 1 << 20;
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private record Frame(long requestId, Message message, List<ByteBuf> payload, long sizeBytes) {}
 
@@ -25,11 +27,14 @@ public final class PacedConnection implements Connection {
   /** The first ones have requested a turn. Used on the connection's event loop. */
   private final Deque<Frame> frames = new ArrayDeque<>();
   private long waitingBytes;
+  private long nextSampleNanos;
+  private long roundTripNanos;
   private volatile boolean ended;
 
   public PacedConnection(Connection connection, ReaderEgress egress) {
     this.connection = connection;
     this.egress = egress;
+    nextSampleNanos = connection.getEventLoop().getNanoTime();
     InetAddress peer = NetUtil.createInetAddressFromIpAddressString(connection.getPeerHost());
     usesNetwork = peer != null && !peer.isLoopbackAddress();
   }
@@ -120,7 +125,12 @@ public final class PacedConnection implements Connection {
   private void sendFirstFrame() {
     Frame frame = frames.remove();
     waitingBytes -= frame.sizeBytes();
-    egress.recordSentBytes(frame.sizeBytes(), connection.getQueuedBytes());
+    long nowNanos = getEventLoop().getNanoTime();
+    if (nowNanos - nextSampleNanos >= 0) {
+      nextSampleNanos = nowNanos + SAMPLE_INTERVAL_NANOS;
+      roundTripNanos = connection.sampleRoundTripNanos();
+    }
+    egress.recordSentBytes(frame.sizeBytes(), connection.getQueuedBytes(), roundTripNanos);
     connection.send(frame.requestId(), frame.message(), frame.payload());
   }
 }

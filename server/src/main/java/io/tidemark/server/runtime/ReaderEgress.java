@@ -8,6 +8,7 @@ import java.util.OptionalDouble;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAccumulator;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BooleanSupplier;
 
@@ -23,12 +24,18 @@ public final class ReaderEgress {
   /** Unused rate accumulates for this long, which makes up for late timers. */
   private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
   private static final int MIN_BACKLOG_BYTES = 256 << 10;
+  /** A round trip includes a queue if it exceeds twice the lowest one by this much. */
+  private static final long MIN_QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  /** A smaller part of the readers' bytes may meet a queue on the readers' own links. */
+  private static final double MIN_QUEUED_FRACTION = 0.25;
 
   /** Turns are granted in the order of {@code startBytes}, which is a position in the bytes sent to one host. */
   private record Turn(long startBytes, long sizeBytes, BooleanSupplier send) {}
 
   private final EventLoop timerLoop;
   private final LongAdder sentBytes = new LongAdder();
+  private final LongAdder queuedSentBytes = new LongAdder();
+  private final LongAccumulator minRoundTripNanos = new LongAccumulator(Math::min, Long.MAX_VALUE);
   private final Queue<Turn> turns = new PriorityQueue<>(Comparator.comparingLong(Turn::startBytes));
   /** Where the last turn of each host ends, while any turn waits. */
   private final Map<String, Long> endBytesByHost = new HashMap<>();
@@ -61,6 +68,7 @@ public final class ReaderEgress {
       sampling = true;
       sampleStartNanos = timerLoop.getNanoTime();
       sentBytes.reset();
+      queuedSentBytes.reset();
       timerLoop.schedule(SAMPLE_INTERVAL_NANOS, this::takeSample);
     }
     entryBytes += sizeBytes;
@@ -68,7 +76,11 @@ public final class ReaderEgress {
   }
 
   /** Counts bytes that were passed to a reader's connection, on which {@code queuedBytes} were still waiting. */
-  public void recordSentBytes(long sizeBytes, long queuedBytes) {
+  public void recordSentBytes(long sizeBytes, long queuedBytes, long roundTripNanos) {
+    minRoundTripNanos.accumulate(roundTripNanos);
+    if (roundTripNanos == Long.MAX_VALUE || roundTripNanos > 2 * minRoundTripNanos.get() + MIN_QUEUE_NANOS) {
+      queuedSentBytes.add(sizeBytes);
+    }
     if (queuedBytes > MIN_BACKLOG_BYTES) {
       hasBacklog = true;
     }
@@ -111,8 +123,10 @@ public final class ReaderEgress {
   private synchronized void takeSample() {
     long elapsedNanos = timerLoop.getNanoTime() - sampleStartNanos;
     if (entryBytes > 0) {
-      limit = controller.addSample(delay.takeDelayMillis(), sentBytes.sumThenReset() * 1e9 / elapsedNanos,
-          entryBytes * 1e9 / elapsedNanos, hasBacklog);
+      long readerBytes = sentBytes.sumThenReset();
+      boolean hasNetworkQueue = queuedSentBytes.sumThenReset() >= MIN_QUEUED_FRACTION * readerBytes;
+      limit = controller.addSample(delay.takeDelayMillis(), readerBytes * 1e9 / elapsedNanos,
+          entryBytes * 1e9 / elapsedNanos, hasBacklog, hasNetworkQueue);
       hasBacklog = false;
       sampleStartNanos += elapsedNanos;
       entryBytes = 0;

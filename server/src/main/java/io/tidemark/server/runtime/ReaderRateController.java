@@ -54,14 +54,16 @@ final class ReaderRateController {
    *
    * @param delayMillis the standing age of the applied entries, which includes the offset of the leaders' clocks
    * @param hasBacklog whether any records waited for a full socket
+   * @param hasNetworkQueue false if the readers' round trips show that they cannot be the cause of a delay
    */
-  double addSample(double delayMillis, double readerRate, double appendRate, boolean hasBacklog) {
+  double addSample(double delayMillis, double readerRate, double appendRate, boolean hasBacklog,
+      boolean hasNetworkQueue) {
     meanAppendRate += (appendRate - meanAppendRate) / (recentDelays.size() + 1);
     meanReaderRate += (readerRate - meanReaderRate) / (recentDelays.size() + 1);
     double minLimit = Math.max(MIN_BYTES_PER_SECOND, MIN_APPEND_RATE_MULTIPLE * meanAppendRate);
     lowRateCount = Math.min(limit, readerRate) <= minLimit / DECREASE_FACTOR ? lowRateCount + 1 : 0;
     updateBaseline(delayMillis);
-    boolean isDelayed = delayMillis > baselineMillis
+    boolean isDelayed = hasNetworkQueue && delayMillis > baselineMillis
         + (hasBacklog || limit != UNLIMITED ? TOLERANCE_MILLIS : UNCONGESTED_TOLERANCE_MILLIS);
     delayedCount = isDelayed ? delayedCount + 1 : 0;
     undelayedCount = isDelayed || remainingHoldCount > 0 ? 0 : undelayedCount + 1;
@@ -69,7 +71,7 @@ final class ReaderRateController {
       recoveryLimit = RECOVERED_FRACTION * Math.min(limit, Math.max(readerRate, meanReaderRate));
     }
     if (limit != UNLIMITED) {
-      adjustLimit(isDelayed, minLimit);
+      adjustLimit(isDelayed, hasNetworkQueue, minLimit);
     } else if (delayedCount >= ONSET_SAMPLE_COUNT && readerRate > minLimit) {
       limit = Math.max(minLimit, DECREASE_FACTOR * readerRate);
       countUntilProbe = FIRST_PROBE_SAMPLE_COUNT;
@@ -98,7 +100,7 @@ final class ReaderRateController {
     }
   }
 
-  private void adjustLimit(boolean isDelayed, double minLimit) {
+  private void adjustLimit(boolean isDelayed, boolean hasNetworkQueue, double minLimit) {
     countUntilProbe--;
     if (isDelayed && countUntilProbe <= 0) {
       // The baseline may include a queue that the readers have caused. That queue drains at the lowest limit.
@@ -112,6 +114,8 @@ final class ReaderRateController {
       limit = Math.max(minLimit, DECREASE_FACTOR * limit);
     } else if (limit > 2 * meanReaderRate && undelayedCount >= WINDOW_SAMPLE_COUNT) {
       removeLimit();
+    } else if (!hasNetworkQueue && limit < 4 * meanReaderRate) {
+      limit *= RECOVERY_FACTOR;
     } else if (!isDraining()) {
       limit = Math.max(Math.max(minLimit, limit * (1 + INCREASE_STEP * undelayedCount)),
           Math.min(recoveryLimit, RECOVERY_FACTOR * limit));

@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Readers that want more than the limit of a node whose replication delay keeps growing. */
 class PacedConnectionTest {
@@ -50,10 +52,26 @@ class PacedConnectionTest {
     assertThat((double) secondHostReader.receivedBytes / firstHostBytes).isBetween(0.8, 1.25);
   }
 
+  @ParameterizedTest
+  @CsvSource({"2500, false", "9000, true"})
+  void limitsReadersOnlyIfTheirRoundTripShowsAQueue(long roundTripMicros, boolean expectedLimit) {
+    var reader = new Reader("10.0.0.1");
+
+    for (int millis = 0; millis < 1_500; millis++) {
+      reader.roundTripNanos = 1_000 * (millis < 100 ? 2_000 : roundTripMicros);
+      egress.recordAppliedEntry(APPEND_BYTES_PER_MILLI, millis);
+      reader.sendRecords(4 * APPEND_BYTES_PER_MILLI);
+      loop.runFor(Duration.ofMillis(1));
+    }
+
+    assertThat(egress.findLimit().isPresent()).isEqualTo(expectedLimit);
+  }
+
   private final class Reader implements Connection {
     private final String host;
     private final PacedConnection paced;
     private long receivedBytes;
+    private long roundTripNanos = Long.MAX_VALUE;
 
     Reader(String host) {
       this.host = host;
@@ -82,6 +100,11 @@ class PacedConnectionTest {
     @Override
     public long getQueuedBytes() {
       return 0;
+    }
+
+    @Override
+    public long sampleRoundTripNanos() {
+      return roundTripNanos;
     }
 
     @Override

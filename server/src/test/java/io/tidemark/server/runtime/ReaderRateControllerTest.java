@@ -83,7 +83,7 @@ class ReaderRateControllerTest {
       double readerRate = Math.min(Math.min(demandedRate, limit), LINK_RATE - APPEND_RATE / 2);
       queueMillis = Math.max(0, queueMillis + 100 * (readerRate + APPEND_RATE - LINK_RATE) / APPEND_RATE);
       limit = controller.addSample(CLOCK_OFFSET_MILLIS + random.nextDouble(2) + queueMillis + otherDelayMillis,
-          readerRate, APPEND_RATE, readerRate < Math.min(demandedRate, limit));
+          readerRate, APPEND_RATE, readerRate < Math.min(demandedRate, limit), true);
       readerRates.add(readerRate);
       queueDelays.add(queueMillis);
     }

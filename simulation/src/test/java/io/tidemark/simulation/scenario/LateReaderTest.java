@@ -53,7 +53,8 @@ class LateReaderTest extends StripedReadScenario {
 
   private TailReader startReader(SimulatedProxy proxy, long fromOffset) {
     var host = cluster.createClient(ClientOptions.builder());
-    return new TailReader(this, SubscriptionSpec.followFrom(fromOffset).withProxy(Optional.of(proxy.getAddress())), host,
+    return new TailReader(this, SubscriptionSpec.followFrom(fromOffset).withProxy(Optional.of(proxy.getAddress())),
+        host,
         host.getAsyncClient());
   }
 }

@@ -124,6 +124,11 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public long sampleRoundTripNanos() {
+    return sendProgress.sampleRoundTripNanos();
+  }
+
+  @Override
   public long getSendProgress() {
     return outboundQueue.getWrittenBytes() + sendProgress.countActiveSamples();
   }

@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,7 @@ final class SendProgress {
   private static final long MAX_TRANSMISSION_AGE_MILLIS = 1_500;
 
   private final AtomicLong activeSampleCount = new AtomicLong();
+  private final AtomicLong retransmissionCount = new AtomicLong();
   private volatile @Nullable EpollSocketChannel socket;
 
   /** Only the epoll transport has the kernel's statistics. */
@@ -25,17 +27,27 @@ final class SendProgress {
 
   /** Returns the number of calls at which the kernel had recently transmitted new data. */
   long countActiveSamples() {
-    EpollSocketChannel current = socket;
-    return current != null && isTransmitting(current) ? activeSampleCount.incrementAndGet() : activeSampleCount.get();
+    EpollTcpInfo info = readTcpInfo();
+    return info != null && info.retransmits() == 0 && info.lastDataSent() < MAX_TRANSMISSION_AGE_MILLIS
+        ? activeSampleCount.incrementAndGet()
+        : activeSampleCount.get();
   }
 
-  private static boolean isTransmitting(EpollSocketChannel channel) {
+  /** Implements {@link io.tidemark.transport.Connection#sampleRoundTripNanos}. */
+  long sampleRoundTripNanos() {
+    EpollTcpInfo info = readTcpInfo();
+    return info != null && retransmissionCount.getAndSet(info.totalRetrans()) == info.totalRetrans() && info.rtt() > 0
+        ? TimeUnit.MICROSECONDS.toNanos(info.rtt())
+        : Long.MAX_VALUE;
+  }
+
+  private @Nullable EpollTcpInfo readTcpInfo() {
+    EpollSocketChannel current = socket;
     try {
-      EpollTcpInfo info = channel.tcpInfo();
-      return info.retransmits() == 0 && info.lastDataSent() < MAX_TRANSMISSION_AGE_MILLIS;
+      return current == null ? null : current.tcpInfo();
     } catch (ChannelException e) {
       // The socket has been closed.
-      return false;
+      return null;
     }
   }
 }
