@@ -117,3 +117,6 @@
 | [234 A first snapshot on full disks](234-first-snapshot-on-full-disks.md) | Why it stays refused, and what frees the log |
 | [226 One request per node](226-one-request-per-node.md) | Groups of appends with separate replies, and their small gain |
 | [221 Changes switched at random](221-append-path-by-random-switches.md) | Three rounds, deferred responses and a new leader's connections; pacing and cumulative acknowledgements lose; the slowest appends |
+| [210 Late readers](210-late-readers.md) | Cursors that merge, stripes of blocks, and a proxy's memory |
+| [211 Late proxies](211-late-proxies.md) | Waiting for the fourth-latest peer |
+| [212 The standing delay](212-standing-delay.md) | Why the limit on readers starved them on fast links |
