@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Precondition;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -71,6 +72,33 @@ class RestoredOffsetTest extends RestoreScenario {
     }
     commitCommand(log, new SnapshotCommand.PublishExternalSnapshot(3, "state", "file:/state", 0, ""),
         Optional.of(Precondition.FORCED));
+  }
+
+  /** A known issue: the restored end includes the copy's uncommitted records, which the original may have replaced. */
+  @Test
+  void expectedToFailOffsetWithinTheUncommittedEndOfACopyNeedsALeaderEpochId() {
+    Response.LogLocation log = startWithOneRecord();
+    SimulatedClient producer = cluster.createClient(1);
+    var session = awaitResult(producer.getAsyncClient().openSession(log, "", TIMEOUT));
+    List<SimulatedNode> followers = cluster.getNodes().stream()
+        .filter(node -> node.findReplica(log.logId()).orElseThrow().getRaft().getLeader() == null).toList();
+    cluster.runFor(Duration.ofSeconds(1));
+    followers.forEach(SimulatedNode::kill);
+    var _ = session.append(null, "uncommitted".getBytes(StandardCharsets.UTF_8));
+    backUpNodes(FOUNDER_IDS);
+    cluster.setClientConnected(producer, false);
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    followers.forEach(SimulatedNode::start);
+    assertThat(appendValue(log, "discarded")).isOne();
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    restoreWithoutReboot();
+    appendValue(log, "next");
+
+    assertThat(readValues(log)).containsExactly("kept", "uncommitted", "next");
+    // A reader of "discarded" continues at offset 2, and should be refused.
+    assertThat(countRecordsFrom(log, 2)).isOne();
   }
 
   @Test
