@@ -3,9 +3,9 @@ package io.tidemark.client.internal;
 import java.time.Duration;
 
 /**
- * Decides whether a session that the leader has refused keeps exceeding its share of the log. A full buffer, which
- * blocks the application, and the backlog of an outage are no reason to fail. See
- * journal/decisions/167-prompt-overload.md.
+ * Decides whether a session that the leader has refused keeps appending over twice its share of the log. A smaller
+ * excess may end when other sessions fail, and is otherwise limited by the full buffer, which blocks the application.
+ * The backlog of an outage is no reason to fail either. See journal/decisions/167-prompt-overload.md.
  */
 final class OverloadDetector {
   private static final long INTERVAL_NANOS = Duration.ofMillis(1500).toNanos();
@@ -66,7 +66,7 @@ final class OverloadDetector {
 
   private boolean hasExcess(long elapsedNanos) {
     long backlogBytes = buffer.getBufferedBytes();
-    return backlogBytes > intervalStartBytes && !wasFull
+    return backlogBytes - intervalStartBytes > acknowledgedBytes && !wasFull
         || (double) backlogBytes / acknowledgedBytes * elapsedNanos > timeoutNanos;
   }
 

@@ -85,6 +85,23 @@ class FairOverloadTest extends Scenario {
   }
 
   @Test
+  void keepsTheSessionsThatFitOnceTheBusiestHasFailed() {
+    CheckedSession busiestSession = openSession(ClientOptions.builder());
+    List<CheckedSession> sessions = Stream.generate(() -> openSession(ClientOptions.builder())).limit(2).toList();
+    List<CompletableFuture<Long>> busiestAppends = new ArrayList<>();
+    List<CompletableFuture<Long>> appends = new ArrayList<>();
+    // The log carries about 6 MB/s. The busiest session appends 8.6, and the others 2.9 each.
+    for (int step = 0; step < 300; step++) {
+      busiestAppends.addAll(startAppends(busiestSession, 3));
+      sessions.forEach(session -> appends.addAll(startAppends(session, 1)));
+      cluster.runFor(ofMillis(35));
+    }
+
+    appends.forEach(cluster::awaitResult);
+    assertThat(listErrors(busiestAppends)).containsOnly(ErrorCode.OVERLOADED);
+  }
+
+  @Test
   void waitsOutASustainedExcessIfTheClientSetsATimeout() {
     appendSteadily(ClientOptions.builder().overloadTimeout(TIMEOUT)).forEach(cluster::awaitResult);
   }
