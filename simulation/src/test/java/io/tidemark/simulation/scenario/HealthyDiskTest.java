@@ -31,12 +31,31 @@ class HealthyDiskTest extends Scenario {
     ReleaseUpgrade.upgradeNode(nodeB, FormatVersion.V1);
 
     nodeB.losePower();
-    startNode(nodeB);
 
-    runUntil("the activation", () -> {
-      nodeB.findReplica(logId).ifPresent(replica -> assertThat(replica.getRaft().isLost()).as("lost").isFalse());
-      return nodeB.isActive(logId);
-    });
+    assertActivatesWithoutDiscard(nodeB);
+  }
+
+  /** Node B stores no activation of node A, which is older than the last history, and then needs a checkpoint. */
+  @Test
+  void keepsReplicaThatLacksTheActivationOfALeaderFromAnEarlierHistory() {
+    ReleaseUpgrade.upgradeNode(nodeA, FormatVersion.V1);
+    electAfterPowerLoss(nodeD);
+    cluster.awaitConvergence(logId);
+    List<SimulatedNode> rebooted = List.of(nodeB, nodeC, nodeD, nodeE);
+    rebooted.forEach(SimulatedNode::losePower);
+    restartNode(nodeA);
+    rebooted.forEach(SimulatedNode::start);
+    electLeader(nodeD);
+    cluster.awaitConvergence(logId);
+    removeFaults();
+    ReleaseUpgrade.upgradeNode(nodeB, FormatVersion.V1);
+    nodeB.losePower();
+    transferLeadership(nodeA);
+    deleteExistingEntries();
+    // The deleted entries also have to leave the leader's cache.
+    cluster.runFor(OBSERVATION_TIME);
+
+    assertActivatesWithoutDiscard(nodeB);
   }
 
   @Test
@@ -123,6 +142,14 @@ class HealthyDiskTest extends Scenario {
     filter.allowCampaignsOnlyBy(nodeB);
     runUntil("the election of node B", () -> isLeader(nodeB));
     cluster.runFor(NORMAL_LATENCY);
+  }
+
+  private void assertActivatesWithoutDiscard(SimulatedNode node) {
+    startNode(node);
+    runUntil("the activation", () -> {
+      node.findReplica(logId).ifPresent(replica -> assertThat(replica.getRaft().isLost()).as("lost").isFalse());
+      return node.isActive(logId);
+    });
   }
 
   private void electAfterPowerLoss(SimulatedNode candidate) {
