@@ -12,12 +12,12 @@ final class Route {
   /**
    * One message. A probe has no entries, so its {@code lastIndex} is below its {@code firstIndex}.
    *
-   * @param timeoutFactor how many times longer than an ordinary run the message may take, because of its size
+   * @param extraNanos how much longer than an ordinary run the message may take, because of its size
    */
   record Transmission(long sequence, long firstIndex, long lastIndex, long sizeBytes, long sentNanos,
-      long timeoutFactor) {
+      long extraNanos) {
     long getDueNanos(long timeoutNanos) {
-      return sentNanos + timeoutNanos * timeoutFactor;
+      return sentNanos + timeoutNanos + extraNanos;
     }
   }
 

@@ -20,6 +20,8 @@ final class RoutePlanner {
 
   /** A relay forwards only whole messages, so a run holds the appends of about this time. */
   private static final long RUN_NANOS = Duration.ofMillis(1).toNanos();
+  /** The time of a run on two links that each carry a quarter of the stream. */
+  private static final long RUN_TRANSIT_NANOS = 8 * RUN_NANOS;
   private static final long RATE_SAMPLE_NANOS = Duration.ofMillis(50).toNanos();
   /**
    * New entries wait while a quorum has this much unreceived. It is below each follower's own window, so that an
@@ -395,7 +397,7 @@ final class RoutePlanner {
     if (target.mayReorder()) {
       transmitRun(entries, target, List.of(target));
     } else {
-      target.recordUntrackedSend(entries.getLast().getIndex());
+      target.recordUntrackedSend(entries.getLast().header().getPosition());
       context.outbox().send(target.getNodeId(), createAppend(entries), Entry.retainFrames(entries));
     }
   }
@@ -404,8 +406,9 @@ final class RoutePlanner {
   private void transmitRun(List<Entry> entries, FollowerRoutes relay, List<FollowerRoutes> receivers) {
     long sizeBytes = Entry.sumSizes(entries);
     long lastIndex = entries.getLast().getIndex();
+    long extraRunCount = entries.size() == 1 ? Math.max(0, sizeBytes / getMaxRunBytes() - 1) : 0;
     var transmission = new Route.Transmission(++lastSequence, entries.getFirst().getIndex(), lastIndex, sizeBytes,
-        context.getNanoTime(), entries.size() == 1 ? Math.max(1, sizeBytes / getMaxRunBytes()) : 1);
+        context.getNanoTime(), extraRunCount * RUN_TRANSIT_NANOS);
     List<Integer> targetIds = addTransmission(transmission, relay, receivers);
     var message = new ConsensusMessage.RoutedEntries(createAppend(entries), relay.getNodeId(), lastSequence);
     if (relay.hasReceived(lastIndex) && !receivers.contains(relay)) {
@@ -416,7 +419,7 @@ final class RoutePlanner {
   }
 
   private void sendProbe(FollowerRoutes relay, FollowerRoutes target) {
-    var transmission = new Route.Transmission(++lastSequence, 1, 0, 0, context.getNanoTime(), 1);
+    var transmission = new Route.Transmission(++lastSequence, 1, 0, 0, context.getNanoTime(), 0);
     LogPosition commit = log.getWatermarks().getCommit().position();
     context.outbox().sendThroughRelay(relay.getNodeId(), addTransmission(transmission, relay, List.of(target)),
         new ConsensusMessage.RoutedEntries(new ConsensusMessage.AppendEntries(commit, commit), relay.getNodeId(),
