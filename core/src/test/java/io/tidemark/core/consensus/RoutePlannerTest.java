@@ -36,6 +36,21 @@ class RoutePlannerTest extends ReplicaFixture {
   }
 
   @Test
+  void learnsTheDelayOfAQueueFromLargeEntries() {
+    startLeader(RelayMode.ROTATE);
+    for (long index = 4; index < 16; index++) {
+      appendEntry(100_000);
+      advanceTime(Duration.ofMillis(20));
+      confirmEntry(FOLLOWER_IDS, index);
+    }
+    appendEntry(0);
+    confirmEntry(List.of(2, 3, 4), 16);
+
+    assertThat(advanceTime(Duration.ofMillis(20))).noneMatch(message -> message.contains("16..16"))
+        .noneMatch(message -> message.contains("entries=[16]"));
+  }
+
+  @Test
   void sendsTheFirstRunDirectlyBecauseNoFollowerHasReported() {
     host.setRelayMode(RelayMode.ROTATE);
     followWithEntries(1, 1);
@@ -109,6 +124,15 @@ class RoutePlannerTest extends ReplicaFixture {
     becomeLeader();
     FOLLOWER_IDS.forEach(nodeId -> reportDurable(nodeId, 3));
     FOLLOWER_IDS.forEach(id -> receiveMessage(id, 2, new ConsensusMessage.RelayReceipt(Map.of(id, 4L), 3, 0)));
+  }
+
+  /** Confirms the entry on every route. Its sequence number is one above {@code index} if nothing was resent. */
+  private void confirmEntry(List<Integer> nodeIds, long index) {
+    Map<Integer, Long> sequences = Map.of(2, index + 1, 3, index + 1, 4, index + 1, 5, index + 1);
+    for (int nodeId : nodeIds) {
+      receiveMessage(nodeId, 2, new ConsensusMessage.RelayReceipt(sequences, index, 0));
+      reportDurable(nodeId, index);
+    }
   }
 
   private void reportDurable(int nodeId, long index) {
