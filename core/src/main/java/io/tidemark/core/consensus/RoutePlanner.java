@@ -397,7 +397,7 @@ final class RoutePlanner {
     if (target.mayReorder()) {
       transmitRun(entries, target, List.of(target));
     } else {
-      target.recordUntrackedSend(entries.getLast().header().getPosition());
+      target.recordUntrackedSend(entries.getLast().getIndex());
       context.outbox().send(target.getNodeId(), createAppend(entries), Entry.retainFrames(entries));
     }
   }

@@ -110,7 +110,7 @@ class FairOverloadTest extends Scenario {
   void storesABulkLoadThatOutlastsTheDetectionOfAnExcess() {
     long startNanos = cluster.getScheduler().getNowNanos();
 
-    startSessions(4, ClientOptions.builder(), 120).forEach(cluster::awaitResult);
+    startSessions(4, ClientOptions.builder(), 160).forEach(cluster::awaitResult);
 
     assertThat(cluster.getScheduler().getNowNanos() - startNanos).isGreaterThan(ofSeconds(8).toNanos());
   }
