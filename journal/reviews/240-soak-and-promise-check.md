@@ -47,6 +47,7 @@ Finally all disks are restored while one proxy and two reader processes are paus
 | --- | --- | --- | --- | --- | --- |
 | 3 | 40 | 178,000 | 4.8 million | 116, 106 | Finding 2 |
 | 4, *later* | 46 | 269,000 | 9.1 million | 219, 254 | The first open bug. Proxies served 545 MB to Kafka consumers |
+| 4, *later*, with the producers paused for the copy | 46 | 250,000 | 9.3 million | 211, 277 | Passed |
 
 Two earlier runs at a higher load were abandoned: eight readers per host at different offsets did not catch up while the load lasted. Under faults a consumer paused for up to 25 s; no limit was checked.
 
