@@ -35,6 +35,7 @@ One seed or run each. The parts were not measured separately.
 | `LateReaderTest`: six readers at different offsets | Not current after 8 s | Current after 4.1 s |
 | Real processes on a quiet guest, 106,000 records/s: the readers of two of six hosts pause for 5 s | Not run | The lag falls from 6.4 to 2.9 s in 11 s |
 | The same at 90,000/s: one of three proxies with eight readers each is killed | On machines at 80,000/s, delivery grew to 8 s | Verified; the slowest delivery took 1.9 s, and the slowest append 1.8 s |
+| A loaded machine, 15,000 records/s on limited links: the eight readers of each of three of six hosts pause for 9 to 10 s | Not run | Verified; all are current about 17 s later, at an append p99 of 11 ms |
 
 The third run offered 150,000 records/s, which that guest did not commit, so producers were refused and the run is incomplete.
 
