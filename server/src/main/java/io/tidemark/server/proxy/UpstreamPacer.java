@@ -6,7 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
-import java.util.function.Supplier;
+import java.util.function.LongFunction;
 
 /**
  * Withholds upstream credit while more records would push those of the readers out of the cache. The records wait at
@@ -30,7 +30,7 @@ final class UpstreamPacer {
 
   private final EventLoop loop;
   private final long maxUnreadBytes;
-  private final Supplier<ReaderPositions.Summary> summarizeReaders;
+  private final LongFunction<ReaderPositions.Summary> summarizeReaders;
   private final IntConsumer returnCredit;
   private final Deque<Chunk> heldChunks = new ArrayDeque<>();
   /** Covers the offsets that are yet to be received. */
@@ -38,6 +38,8 @@ final class UpstreamPacer {
   /** The newest chunks, whose credit is returned although no reader may have been sent them. */
   private final Deque<Chunk> creditedChunks = new ArrayDeque<>();
   private long creditedBytes;
+  /** The start of {@link #creditedChunks}. Its readers still count if a lack of memory has shrunk the cache. */
+  private long minAwaitedOffset = Long.MAX_VALUE;
   private long lastGrowthNanos;
   /** The lag that the readers have not caused. */
   private long baseLagNanos;
@@ -46,8 +48,11 @@ final class UpstreamPacer {
   private long groupLagNanos;
   private boolean pollScheduled;
 
-  /** {@code maxUnreadBytes} is how far the credit may be ahead of the readers. */
-  UpstreamPacer(EventLoop loop, long maxUnreadBytes, Supplier<ReaderPositions.Summary> summarizeReaders,
+  /**
+   * @param maxUnreadBytes how far the credit may be ahead of the readers
+   * @param summarizeReaders covers the readers of the cache, and any others from the given offset on
+   */
+  UpstreamPacer(EventLoop loop, long maxUnreadBytes, LongFunction<ReaderPositions.Summary> summarizeReaders,
       IntConsumer returnCredit) {
     this.loop = loop;
     this.maxUnreadBytes = maxUnreadBytes;
@@ -77,7 +82,7 @@ final class UpstreamPacer {
   }
 
   private void releaseChunks() {
-    ReaderPositions.Summary readers = summarizeReaders.get();
+    ReaderPositions.Summary readers = summarizeReaders.apply(minAwaitedOffset);
     long nowNanos = loop.getNanoTime();
     while (!heldChunks.isEmpty()) {
       long lagNanos = nowNanos - heldChunks.element().appendNanos();
@@ -98,7 +103,9 @@ final class UpstreamPacer {
     while (!creditedChunks.isEmpty() && (creditedBytes >= maxUnreadBytes
         ? creditedChunks.element().endOffset() <= readOffset
         : nowNanos - creditedChunks.element().appendNanos() > MAX_FASTEST_LAG_NANOS)) {
-      creditedBytes -= creditedChunks.remove().sizeBytes();
+      Chunk oldest = creditedChunks.remove();
+      creditedBytes -= oldest.sizeBytes();
+      minAwaitedOffset = oldest.endOffset();
     }
     if (creditedBytes >= maxUnreadBytes) {
       return false;

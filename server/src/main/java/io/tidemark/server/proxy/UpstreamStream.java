@@ -67,8 +67,8 @@ final class UpstreamStream implements SubscriptionListener {
     long maxUnreadBytes =
         Math.max(1, context.cacheBudget().getCapacityBytes() - ReadProxy.UPSTREAM_WINDOW_BYTES * 3 / 2);
     pacer = new UpstreamPacer(
-        context.getEventLoop(), maxUnreadBytes, () -> fanOut.getReaderPositions()
-            .summarize(getMinCachedOffset.getAsLong(), context.getEventLoop().getNanoTime()),
+        context.getEventLoop(), maxUnreadBytes, minOffset -> fanOut.getReaderPositions()
+            .summarize(Math.min(minOffset, getMinCachedOffset.getAsLong()), context.getEventLoop().getNanoTime()),
         subscription::returnCredit);
   }
 

@@ -14,7 +14,7 @@ class UpstreamPacerTest {
   private final VirtualTimeLoop loop = new VirtualTimeLoop();
   private Summary readers = new Summary(0, true, 0);
   private int returnedBytes;
-  private final UpstreamPacer pacer = new UpstreamPacer(loop, 200, () -> readers, bytes -> returnedBytes += bytes);
+  private final UpstreamPacer pacer = new UpstreamPacer(loop, 200, _ -> readers, bytes -> returnedBytes += bytes);
 
   @Test
   void returnsCreditAsTheSlowestActiveReaderAdvances() {
