@@ -10,4 +10,12 @@ import io.tidemark.protocol.model.Membership;
  * @param maxUnflushedBytes how far any replica's memory may run ahead of its disk
  */
 public record ConsensusConfig(long logId, int nodeId, Membership initialMembership, long nonce, Timeouts timeouts,
-    long tailCacheBytes, long maxUnflushedBytes) {}
+    long tailCacheBytes, long maxUnflushedBytes) {
+  private static final long MIN_CACHE_AGE_NANOS = 2_000_000_000;
+  private static final double FILLING_BYTES_PER_SECOND = 128 << 20;
+
+  /** Returns how long an entry stays cached: long enough for a busy log to fill {@link #tailCacheBytes}. */
+  long getCacheAgeNanos() {
+    return Math.max(MIN_CACHE_AGE_NANOS, (long) (1e9 * tailCacheBytes / FILLING_BYTES_PER_SECOND));
+  }
+}

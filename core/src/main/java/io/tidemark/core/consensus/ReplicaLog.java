@@ -23,7 +23,6 @@ import java.util.function.Consumer;
 
 /** One replica's entries and hard state, in memory and on their way to disk. It alone moves the durable point. */
 final class ReplicaLog {
-  private static final long CACHE_AGE_NANOS = 2_000_000_000;
 
   /** A flush in progress. A truncation lowers its position, so it never vouches for entries written after it. */
   private static final class PendingFlush {
@@ -299,7 +298,7 @@ final class ReplicaLog {
     long nowNanos = host.getNanoTime();
     long maxBytes = Math.min(config.tailCacheBytes(), memory.getFreeCacheBytes());
     while (cache.getFirstIndex() <= maxIndex
-        && (cache.getSizeBytes() > maxBytes || nowNanos - cache.getFirstArrivalNanos() > CACHE_AGE_NANOS)) {
+        && (cache.getSizeBytes() > maxBytes || nowNanos - cache.getFirstArrivalNanos() > config.getCacheAgeNanos())) {
       cache.removeFirst();
     }
     recordMemoryUsage();

@@ -6,11 +6,15 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.core.log.ReadTarget;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.LogPosition;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FollowerTest extends ReplicaFixture {
   private static final LogPosition NO_COMMIT = LogPosition.START;
@@ -32,6 +36,21 @@ class FollowerTest extends ReplicaFixture {
 
     assertThat(receiveMessage(2, 1, createHeartbeat(createPosition(3, 1), 7)))
         .containsExactly("apply 1", "apply 2", "apply 3", "to 2: term=1 progress received=3 durable=2@1 round=7");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 2", "256, 2", "2048, 16"})
+  void keepsCommittedEntriesLongerInALargerCache(long cacheMebibytes, long ageSeconds) {
+    tailCacheBytes = cacheMebibytes << 20;
+    restartReplica(storage.getDurableImage());
+    receiveEntries(2, 1, createPosition(3, 1), createEntries(1, 1, 1).subList(2, 3));
+    completeAllFlushes();
+    var target = new ReadTarget(ReadTarget.Key.INDEX, 3);
+
+    advanceTime(Duration.ofSeconds(ageSeconds));
+    assertThat(raft.isCached(target)).isTrue();
+    advanceTime(Duration.ofMillis(1));
+    assertThat(raft.isCached(target)).isFalse();
   }
 
   @Test

@@ -14,7 +14,12 @@ class UpstreamPacerTest {
   private final VirtualTimeLoop loop = new VirtualTimeLoop();
   private Summary readers = new Summary(0, true, 0);
   private int returnedBytes;
-  private final UpstreamPacer pacer = new UpstreamPacer(loop, 200, _ -> readers, bytes -> returnedBytes += bytes);
+  private long minCachedOffset;
+  private final UpstreamPacer pacer = new UpstreamPacer(loop, 200,
+      minOffset -> readers.maxOffset() >= Math.min(minOffset, minCachedOffset)
+          ? readers
+          : new Summary(Long.MAX_VALUE, true, Long.MAX_VALUE),
+      bytes -> returnedBytes += bytes);
 
   @Test
   void returnsCreditAsTheSlowestActiveReaderAdvances() {
@@ -34,6 +39,18 @@ class UpstreamPacerTest {
     readers = new Summary(40, true, 40);
 
     addChunks(10, 40, 40);
+
+    assertThat(returnedBytes).isEqualTo(400);
+  }
+
+  @Test
+  void waitsForAReaderThatAShrunkenCacheHasDropped() {
+    readers = new Summary(20, true, 20);
+    addChunks(10, 40, 40);
+    assertThat(returnedBytes).isEqualTo(400);
+
+    minCachedOffset = 30;
+    addChunks(50, 60, 60);
 
     assertThat(returnedBytes).isEqualTo(400);
   }
