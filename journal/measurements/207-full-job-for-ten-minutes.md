@@ -5,3 +5,31 @@
 Both long runs of [entry 160](160-full-job-on-machines.md) failed: a leader that had lost cores kept leading, and readers that had missed their proxy's cache never returned. With those two
 causes addressed, do 120 readers stay current at 150,000 records/s for ten minutes, with TLS, and through faults? Do memory, descriptors and disk stay flat at that rate?
 The job needs 18 GB/s and about 60 cores, which one machine does not have. The smallest cluster that has carried it has five servers, four producer machines and 15 reader machines.
+
+## First cluster
+
+24 machines as in entry 160, for 27 minutes. The builds had a trace of each proxy's sources, and entries 210, 211 and 215. In every run, two to six machines waited over two cores for their host,
+and not the same ones. With three busy processes and no traffic only one waited as much as one core, so replacing machines would not have helped, and I replaced none.
+
+| Run at 150,000/s | Result |
+| --- | --- |
+| Defaults, 100 s | **Failed.** One server waited 4.7 cores. All proxies fell behind, the servers sent at their lowest limit for readers, and the log filled |
+| The same with the standing delay of entry 212, 40 s | **Failed.** Two servers and three reader machines were starved. The other proxies held for 8 s, until a fourth was late and they waited for it. All were then beyond the replicas' caches, and got about 30 MB/s each |
+| `tail-cache-bytes=2GiB`, 45 s | All 15 held. That was luck: entries left the cache after 2 s whatever its size. My timeout ended the run before its result |
+| The same for ten minutes | **Failed.** One host lost its readers at second 13, and all were behind by second 140 |
+| Caches of 2 GiB for 15 s on the nodes, and of 640 MiB on the proxies | All held for about 140 s, and 13 hosts until I stopped at 300 s. From second 200, three of five servers waited about three cores, and the appends fell to half the rate for 80 s. The starved leader handed over |
+
+Three causes, in the order in which they act:
+
+1. **A proxy dropped records that it was waiting for its readers to take.** When its pool was nearly full the cache shrank, and the pacer only saw readers inside the cache. All eight readers fell out
+   together. The pacer now keeps counting them.
+2. **A host whose readers are behind needs two streams,** the live one and theirs, and these machines receive about 260 MB/s. The readers got 35 to 110 MB/s and never returned. Not fixed. The
+   proxy should take only its own slots of the live stream while no reader uses the rest.
+3. **Beyond the replicas' caches, proxies at different offsets share one budget of disk reads,** and each needs a scan of the whole stream for its slots. That state does not end under load. A larger cache
+   now also holds its entries longer, which moves that limit from 1.7 to 14 s. Forwarding in blocks would remove it.
+
+My wrong guess was that the limit on background reads had fallen to its minimum, which happens to be 33 MB/s. Each sequence of reads has its own minimum, of twice the append rate.
+
+## Second question
+
+Does the merged code hold for ten minutes on other machines, with the large caches? If not at 150,000/s, at which rate? What do faults and TLS cost there?
