@@ -37,6 +37,8 @@ Five processes on a loaded machine, at 60,000 appends/s. From second 8 of 24, th
 | 3 | None: the leader held the rate | 35 / 157 / 268 |
 | 11 | After about 3 s | 7 / 2,687 / 3,031 |
 
+On separate machines a starved leader handed over too ([entry 207](../measurements/207-full-job-for-ten-minutes.md)). [Entry 216](216-relays-under-faults-and-overload.md) has the copies that such a leader sends.
+
 ## Limits
 
 A starved leader that commits within 150 ms stays. The controller's balancing does not probe processors, so with many logs it can return one to a starved node, which then needs

@@ -120,3 +120,4 @@
 | [210 Late readers](210-late-readers.md) | Cursors that merge, stripes of blocks, and a proxy's memory |
 | [211 Late proxies](211-late-proxies.md) | Waiting for the fourth-latest peer |
 | [212 The standing delay](212-standing-delay.md) | Why the limit on readers starved them on fast links |
+| [216 Relays under faults and overload](216-relays-under-faults-and-overload.md) | Dead relays, large entries and trials; why overload still ends too many sessions |
