@@ -45,7 +45,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     String kind = validateUpload(command);
     long availableBytes = computeAvailableBytes(data, kind, data.snapshots.getUploadBytes());
     if (command.sizeBytes() > availableBytes) {
-      throw new RefusedException(createUploadTooLarge(data, command.sizeBytes(), availableBytes));
+      throw new RefusedException(createUploadTooLarge(data, command.sizeBytes(), availableBytes, false));
     }
     data.snapshots.addUpload(
         new SnapshotCatalog.Upload(entry.index(), entry.term(), kind, data.resolveOffset(command.offset()),
@@ -112,11 +112,21 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     return validateInput(() -> SnapshotCatalog.requireValidKind(kind));
   }
 
-  static Failure createUploadTooLarge(RetentionData data, long sizeBytes, long availableBytes) {
+  /** {@code suggestsArchive} adds the remedy of an archive, which frees the records that consumers pin. */
+  static Failure createUploadTooLarge(RetentionData data, long sizeBytes, long availableBytes,
+      boolean suggestsArchive) {
     return Failure.of(ErrorCode.DISK_FULL, "a snapshot of " + Units.formatSize(sizeBytes) + " exceeds the "
         + Units.formatSize(Math.max(0, availableBytes)) + " that log '" + data.getLogName() + "' has left for one in "
         + "its budget of " + Units.formatSize(data.budget.totalBytes())
-        + "; raise max-bytes, or store it elsewhere and publish it with --uri");
+        + "; store it elsewhere and publish it with --uri, " + (suggestsArchive ? "set archive-uri, " : "") + "or "
+        + describeBudgetRemedy(data));
+  }
+
+  /** Returns a clause on how to enlarge the budget. Unless it equals {@code max-bytes}, the disks are its limit. */
+  static String describeBudgetRemedy(RetentionData data) {
+    return data.budget.settings().maxBytes() == data.budget.totalBytes()
+        ? "raise max-bytes, which needs free disk space"
+        : "free disk space on the log's nodes";
   }
 
   /** Returns the largest upload of {@code kind} that the limits admit beside open ones of {@code uploadBytes}. */

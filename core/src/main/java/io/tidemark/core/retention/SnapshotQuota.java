@@ -38,7 +38,8 @@ record SnapshotQuota(RetentionData data, SegmentTable segments, long endBytePosi
     if (!data.canGrow && computeReplacementShortage(begin) > 0) {
       return Optional.of(Failure.of(ErrorCode.DISK_FULL, "a snapshot of " + Units.formatSize(begin.sizeBytes())
           + " at offset " + begin.offset() + " would leave log '" + data.getLogName() + "' no room to replace it; "
-          + "publish it at a later offset and after the kinds that hold the floor, or raise max-bytes"));
+          + "publish it at a later offset and after the kinds that hold the floor, or "
+          + SnapshotCommands.describeBudgetRemedy(data)));
     }
     return mustWait
         ? Optional.of(Failure.of(ErrorCode.OVERLOADED,
@@ -104,13 +105,17 @@ record SnapshotQuota(RetentionData data, SegmentTable segments, long endBytePosi
   private Failure describeShortage(SnapshotCommand.BeginSnapshot begin, long availableBytes) {
     String kind = getKind(begin);
     List<SnapshotInfo> removable = listRemovableSnapshots(kind);
+    boolean suggestsArchive = data.formatVersion >= FormatVersion.V3 && data.archive.isEmpty()
+        && begin.sizeBytes() <= SnapshotCommands.computeAvailableBytes(data, kind, data.snapshots.getUploadBytes());
     return data.listReplacedSnapshots().stream()
         .filter(kept -> !removable.contains(kept) && isHoldingKind(kind) && begin.sizeBytes() <= getNewestBytes(kind))
         .findFirst()
         .map(kept -> Failure.of(ErrorCode.OVERLOADED, "log '" + data.getLogName() + "' has room for this "
             + "snapshot only once the replaced one of kind '" + kept.kind() + "' is removed; move the checkpoints of "
-            + "the consumers at offset " + kept.offset() + ", evict them, or raise max-bytes"))
-        .orElseGet(() -> SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes));
+            + "the consumers at offset " + kept.offset() + ", evict them, or "
+            + SnapshotCommands.describeBudgetRemedy(data)))
+        .orElseGet(
+            () -> SnapshotCommands.createUploadTooLarge(data, begin.sizeBytes(), availableBytes, suggestsArchive));
   }
 
   /** Returns what the upload may take beside the pinned records, snapshots and open uploads; it may be negative. */

@@ -228,6 +228,33 @@ class FullLogTest {
   }
 
   @Test
+  void refusedFirstSnapshotNamesTheRemediesThatNeedNoDiskSpace() {
+    log.registerConsumer("indexer", 0, false, "index");
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT)).isPresent();
+    long endOffset = log.tail.getEndOffset();
+
+    String message =
+        checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "index", BUDGET_BYTES / 10)).orElseThrow()
+            .message();
+
+    assertThat(message).contains("--uri", "free disk space");
+    assertThat(message.contains("archive-uri")).isEqualTo(formatVersion >= FormatVersion.V3);
+    // An archive frees records, and does not raise the limit on one snapshot.
+    assertThat(checkCommand(0, new SnapshotCommand.BeginSnapshot(endOffset, "index", BUDGET_BYTES / 3)).orElseThrow()
+        .message()).contains("--uri").doesNotContain("archive-uri");
+  }
+
+  @Test
+  void refusedSnapshotNamesMaxBytesOnlyIfItLimitsTheBudget() {
+    var begin = new SnapshotCommand.BeginSnapshot(0, "index", BUDGET_BYTES / 3);
+    Map.of("auto", false, "4MiB", true, "8MiB", false).forEach((maxBytes, isLimit) -> {
+      log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("max-bytes", maxBytes)));
+      assertThat(checkCommand(0, begin).orElseThrow().message().contains("raise max-bytes"))
+          .as("max-bytes=%s", maxBytes).isEqualTo(isLimit);
+    });
+  }
+
+  @Test
   void fullLogKeepsOlderSnapshotsThatLeaveRoomForTheUpload() {
     log.registerConsumer("audit", 0, false, "");
     log.appendRecords(8);
