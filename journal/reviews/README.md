@@ -26,3 +26,4 @@
 | [204 Shared segments](204-shared-segments.md) | Power losses with 40 quiet logs, upgrades, partition floors, and records lost by `archive retire` |
 | [206 Changed tests](206-changed-tests.md) | Snapshots of shards and filters, shared reads of a cluster and its copy, and gaps in test coverage; by reading only |
 | [240 Soak and promise check](240-soak-and-promise-check.md) | An hour under faults, limited links with proxies, the upgrade and the mutants; false damage in the archive, and two gaps after a restore |
+| [245 Console and quotas](245-console-and-quotas.md) | Quotas on every interface through a kill, the console during outages, and advice for a refused snapshot |

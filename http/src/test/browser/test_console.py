@@ -391,6 +391,12 @@ class StaleStateTest(BrowserTestCase):
         self.browser.back()
         self.wait_for_text("#history", "Red: no leader")
 
+        self.find_one("#records-link").click()
+        self.wait_for_text("#record-viewer .pager", "Waiting for a majority")
+        self.find_one("[name=local]").click()
+        self.find_one("#record-viewer button").click()
+        self.wait_for_text("#record-viewer tbody tr", "xxx")
+
 
 class SignInTest(BrowserTestCase):
     def submit_token(self, token):

@@ -192,6 +192,18 @@ class RetentionPlannerTest {
   }
 
   @Test
+  void forecastsTheEvictionOfAConsumerBeforeItsFirstCheckpointIsOverdue() {
+    log.registerConsumer("silent", 0, true, "");
+    log.appendRecords(1000);
+    log.timeMillis += 30_000;
+    log.appendRecords(480);
+    RetentionExplanation explanation = log.createExplainer(16 * 1024).explainRetention();
+    assertThat(explanation.holders()).extracting(Holder::trend).containsExactly(Trend.UNKNOWN);
+    assertThat(explanation.millisUntilEviction().orElseThrow())
+        .isCloseTo((long) ((4096 * 0.9 - 1480) / 16 * 1000), withinPercentage(2));
+  }
+
+  @Test
   void explainsTrendsAndTimeUntilEviction() {
     List.of("stalled", "slow", "fast").forEach(name -> log.registerConsumer(name, 0, true, ""));
     log.appendRecords(1000);

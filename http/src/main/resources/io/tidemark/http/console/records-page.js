@@ -68,6 +68,10 @@ async function readPage(logName, parameters, signal, tableBody, pager) {
   const query = formatQuery({
     from, from_time: fromTime, key, local, limit: PAGE_SIZE, progress: status ? 'true' : '', force: from === '' ? '' : 'true',
   });
+  // The read still starts, because an election may end before its timeout.
+  if (status?.confirmed === false && (!local || fromTime)) {
+    updateChildren(pager, createNote('Waiting for a majority. A local read from an offset works without one.'));
+  }
   const pageEnd = new AbortController();
   let firstOffset;
   let nextOffset;
