@@ -8,9 +8,11 @@ With 500 partitions on 100 machines, the median append took over 200 ms on idle 
 **Wrong guesses:** the producer's window, its buffer, its rounds, and the single event loop of a three-core node. With the same load per node, partition and session,
 ten nodes on tmpfs had a median of 27 to 33 ms on a loaded machine. They did show the 400 ms "at a tenth of the rate": it is the first seconds, before the code is compiled.
 
-**Cause.** Each node then got its own ext4 file system on a loop device, where a flush takes as long as on those machines. The median rose to 106 ms, with the
+**One cause.** Each node then got its own ext4 file system on a loop device, where a flush takes as long as on those machines. The median rose to 106 ms, with the
 event loops at 0.44 cores and the devices always busy. The run had set `retain-bytes=2MiB`, and a segment had at most an eighth of that. A node therefore started about 200
 segments a second, each with a checkpoint, an index and a deletion. The busiest partition of the large run needed 330 a second by itself, one after the other.
+
+The next run on 100 machines showed that their processors were not idle after all, and that they are the remaining limit ([entry 227](../measurements/227-scale-rows-again.md)).
 
 ## Options
 

@@ -110,7 +110,7 @@
 | [167 Prompt overload errors](167-prompt-overload.md) | Telling a sustained excess from a bulk load and from an outage |
 | [168 Elections on thin links](168-elections-on-thin-links.md) | An earlier control connection, and a leader that spares its own links |
 | [238 The structure of the manual](238-manual-structure.md) | Guide, reference and internals; what left the manual, and how that was checked |
-| [225 Segments follow the rate](225-segments-follow-the-rate.md) | Why 500 partitions were slow on idle processors |
+| [225 Segments follow the rate](225-segments-follow-the-rate.md) | The flushes that saturated the disks of 500 partitions |
 | [215 Starved leader](215-starved-leader.md) | Timer delays show which voter has processors; why a load that starves every leader stops moving |
 | [220 Strict tests of shared segments](220-strict-tests-of-shared-segments.md) | An atomic truncation; damage that cut every log in a file; the stall after 9 GB |
 | [233 Quotas per user](233-user-quotas.md) | Holding batches and credit, and telling clients so |
