@@ -17,6 +17,7 @@ The stripes of three readers over five replicas would add 0.6, which probably ex
 | At a load of 3, throughput fell from 19 to 10 MB/s after 4 s, and on real processes from 25 to 8 | Batches grow to 512 KiB, and a latency sample was divided by the entry's size in runs. The estimate fell to a tenth of the queue's delay, so each probe was late and relaying ended | A large entry gets 8 ms more per run, and its sample counts in full | 18 to 21 MB/s throughout; about 17 on real processes |
 
 `LimitedBandwidthTest` passed on one of five seeds before. With the first two changes it passed on five of six; seed 2 had a p99 of 28 ms against 25, with three relays near their capacity.
+On the merged code it passes on four of six: seed 2 has slowest appends of 115 and 160 ms against 100 and 150, and seed 6 one of 44 against 25. Any change of the schedule can therefore fail it.
 `PausedHostRoutingTest` failed on seeds 4 to 6, which was not examined.
 
 ## What failed
