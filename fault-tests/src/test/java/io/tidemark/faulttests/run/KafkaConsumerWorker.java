@@ -28,6 +28,8 @@ final class KafkaConsumerWorker implements Worker {
   private @Nullable String readerId;
   private long nextOffset;
   private long attemptedOffset;
+  /** Commits never go back. A failed one is repeated, since a full log gets no newer record until then. */
+  private long minCommitOffset = 1;
   /** When the last commit was requested; -1 once it is answered. */
   private long commitMicros = -1;
   private long nextCommitMicros;
@@ -50,7 +52,7 @@ final class KafkaConsumerWorker implements Worker {
           break;
         }
         handleLine(client, line);
-        if (stock != null && commitMicros < 0 && readerId != null && nextOffset > attemptedOffset
+        if (stock != null && commitMicros < 0 && readerId != null && nextOffset >= minCommitOffset
             && client.history.getTimeMicros() > nextCommitMicros) {
           commitMicros = client.history.getTimeMicros();
           attemptedOffset = nextOffset;
@@ -113,6 +115,7 @@ final class KafkaConsumerWorker implements Worker {
   private void recordCommit(RecordingClient client, Event.Outcome outcome) {
     client.history.writeEvent(
         new Event.Checkpoint(client.history.measureSince(commitMicros), client.name, epoch, attemptedOffset, outcome));
+    minCommitOffset = outcome == Event.Outcome.ACKNOWLEDGED ? attemptedOffset + 1 : attemptedOffset;
     commitMicros = -1;
     nextCommitMicros = client.history.getTimeMicros() + COMMIT_INTERVAL_MICROS;
   }
