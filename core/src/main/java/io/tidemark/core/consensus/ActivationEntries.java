@@ -34,7 +34,8 @@ final class ActivationEntries {
         recordActivation(voterId, grant.envelope());
       }
     });
-    long index = appendNonces(EntryType.TERM_START, unanimousNonces, tally.mayFollowRestore(), tally.showsRestore());
+    long index =
+        appendNonces(EntryType.TERM_START, unanimousNonces, tally.mayFollowRestore(), findRestoredEndOffset(tally));
     tally.getGrants().values().forEach(grant -> appendTrustDecision(grant.envelope()));
     if (!context.guard().isActive()) {
       int nodeId = context.config().nodeId();
@@ -43,10 +44,18 @@ final class ActivationEntries {
     return index;
   }
 
+  /** A restarted replica knows only the commit point of its last state checkpoint, so the votes usually prove more. */
+  private Optional<Long> findRestoredEndOffset(VoteTally tally) {
+    ReplicaLog log = context.log();
+    return tally.showsRestore()
+        ? Optional.of(Math.max(log.getCommittedPrefix().endOffset(), tally.computeSharedEndOffset(log::contains)))
+        : Optional.empty();
+  }
+
   /** Returns the index of the entry. A superseded run learns from it that it must start again. */
   long appendRejoin(int senderId, PeerMessage.Consensus envelope) {
     recordActivation(senderId, envelope);
-    return appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce()), false, false);
+    return appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce()), false, Optional.empty());
   }
 
   /** The decision precedes every record that its replica helps to commit, even if that replica then dies. */
@@ -64,12 +73,13 @@ final class ActivationEntries {
             : new Activation(claimed.nonce(), context.log().getTerm(), leader.getTail().getIndex() + 1))));
   }
 
-  private long appendNonces(EntryType type, List<Long> nonces, boolean mayFollowRestore, boolean followsRestore) {
+  private long appendNonces(EntryType type, List<Long> nonces, boolean mayFollowRestore,
+      Optional<Long> restoredEndOffset) {
     ReplicaLog log = context.log();
     Optional<Membership> membership = Optional.of(log.getMemberships().getCommitted())
         .filter(_ -> RecoveryTerms.mayBeOfLaterHistory(log.getTerm(), log.getMembership().term()));
     return leader.appendPayload(type, ActivationPayload.CODEC
         .encode(new ActivationPayload(nonces, context.activations().getActivations(), mayFollowRestore, membership,
-            followsRestore)));
+            restoredEndOffset.isPresent(), restoredEndOffset)));
   }
 }

@@ -17,15 +17,17 @@ import java.util.Optional;
  * @param mayFollowRestore whether the term was won without a proof that the voters kept their committed entries
  * @param membership a committed membership; present if the newest one may be of an earlier history than the entry
  * @param followsRestore whether the voters' durability markers show a restore
+ * @param restoredEndOffset the end of the records that the discarded history is known to share; if it is absent
+ *        although {@code followsRestore} is set, the entry's own offset
  */
 public record ActivationPayload(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore,
-    Optional<Membership> membership, boolean followsRestore) {
+    Optional<Membership> membership, boolean followsRestore, Optional<Long> restoredEndOffset) {
   static final Codec<ActivationPayload> CODEC = Codec.of(ActivationPayload.class);
 
   /** Records no restore. */
   public ActivationPayload(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore,
       Optional<Membership> membership) {
-    this(nonces, activations, mayFollowRestore, membership, false);
+    this(nonces, activations, mayFollowRestore, membership, false, Optional.empty());
   }
 
   public static ActivationPayload decode(Entry entry) {

@@ -378,7 +378,8 @@ final class Election {
 
   private ConsensusMessage.Vote createVote(int candidateId, long candidateNonce) {
     return new ConsensusMessage.Vote(candidateNonce, context.guard().isVoteLost(), log.getHardState().rollback(),
-        context.guard().isRemoved(), Optional.of(log.getHardState().getActivation(candidateId)));
+        context.guard().isRemoved(), Optional.of(log.getHardState().getActivation(candidateId)),
+        Optional.of(log.getTail().position()));
   }
 
   private VoterTimelines.LogSummary summarizeLog() {

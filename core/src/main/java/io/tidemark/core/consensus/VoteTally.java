@@ -1,5 +1,6 @@
 package io.tidemark.core.consensus;
 
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.model.Activation;
 import io.tidemark.protocol.model.LogPosition;
@@ -69,6 +70,33 @@ final class VoteTally {
   boolean showsRestore() {
     return mayFollowRestore() && (isFullRestore()
         || !membership.isQuorum(voter -> hasGrant(voter, grant -> !grant.lost() && !hadNewerEntries(grant))));
+  }
+
+  /**
+   * Returns the end offset of the records that every leader elected from the voters' disks must have, or 0 if the votes
+   * prove none. After a restore, the discarded history began with such an election and may have replaced later records.
+   *
+   * @param isInCandidateLog whether the candidate's log contains a position
+   */
+  long computeSharedEndOffset(Predicate<LogPosition> isInCandidateLog) {
+    return voters.stream().filter(this::isElectable)
+        .mapToLong(voter -> findLastPosition(voter).filter(isInCandidateLog).map(LogPosition::endOffset).orElse(0L))
+        .min().orElse(0);
+  }
+
+  /** Returns false if a quorum is known to have more complete logs than {@code voterId}. */
+  private boolean isElectable(int voterId) {
+    return findLastPosition(voterId)
+        .filter(last -> membership
+            .isQuorum(other -> findLastPosition(other).filter(position -> position.isNewerThan(last)).isPresent()))
+        .isEmpty();
+  }
+
+  private Optional<LogPosition> findLastPosition(int voterId) {
+    Grant grant = grants.get(voterId);
+    return grant != null && !grant.lost() && grant.envelope().body() instanceof ConsensusMessage.Vote vote
+        ? vote.last()
+        : Optional.empty();
   }
 
   /** Returns the nonces of all voters if the tally is unanimous, and otherwise none. */

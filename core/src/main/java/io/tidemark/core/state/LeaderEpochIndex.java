@@ -62,7 +62,7 @@ public final class LeaderEpochIndex {
     return idsByFirstOffset.descendingMap().values().stream().limit(MAX_TERM_COUNT).toList().getLast();
   }
 
-  /** Returns the lowest end to which the log is known to have been restored. A power loss does not count. */
+  /** Returns the lowest offset above which a known restore may have changed records. A power loss does not count. */
   public Optional<Long> findRestoredEndOffset() {
     return restoredEndOffset;
   }
@@ -125,7 +125,7 @@ public final class LeaderEpochIndex {
     long firstOffset = entry.header().firstOffset();
     ActivationPayload payload = ActivationPayload.decode(entry);
     if (payload.followsRestore()) {
-      recordRestore(firstOffset);
+      recordRestore(payload.restoredEndOffset().orElse(firstOffset));
     }
     if (payload.mayFollowRestore()) {
       Map.Entry<Long, Long> previous = idsByFirstOffset.lowerEntry(firstOffset);

@@ -76,7 +76,8 @@ class ElectionTest extends ReplicaFixture {
   void countsNoVoteTwiceNorOneForAnotherRunOrTerm() {
     startCampaign();
     completeFlush();
-    var voteForOtherRun = new ConsensusMessage.Vote(nonce - 1, false, Optional.empty(), false, Optional.empty());
+    var voteForOtherRun =
+        new ConsensusMessage.Vote(nonce - 1, false, Optional.empty(), false, Optional.empty(), Optional.empty());
 
     assertThat(receiveMessage(2, 3, createVote())).isEmpty();
     assertThat(receiveMessage(2, 3, createVote())).isEmpty();

@@ -68,6 +68,27 @@ class VoteTallyTest {
     assertThat(tally.computeMinimumTerm(timeMillis, 17)).isEqualTo(expectedTerm);
   }
 
+  /** Each digit is the end of a voter's log. X is a log that differs from the candidate's, and a dot is no vote. */
+  @ParameterizedTest
+  @CsvSource({"77777, 7", "77711, 7", "97711, 7", "99755, 7", "99555, 5", "7777X, 7", "99XXX, 0", "99X11, 0",
+      "7777., 0"})
+  void sharesOnlyRecordsOfEveryElectableVoter(String logEnds, long expectedEndOffset) {
+    VoteTally tally = new VoteTally(FIVE_VOTERS, CANDIDATE_LAST);
+    var divergent = new LogPosition(4, 2, 4);
+    for (int index = 0; index < logEnds.length(); index++) {
+      char kind = logEnds.charAt(index);
+      if (kind != '.') {
+        int endOffset = kind - '0';
+        LogPosition last = kind == 'X' ? divergent : new LogPosition(endOffset, endOffset == 1 ? 1 : 3, endOffset);
+        var vote = new ConsensusMessage.Vote(1, false, Optional.empty(), false, Optional.empty(), Optional.of(last));
+        tally.addGrant(index + 1, new VoteTally.Grant(new PeerMessage.Consensus(1, 100 + index, false, 4, vote), false,
+            false, Optional.of(CANDIDATE_LAST), false));
+      }
+    }
+
+    assertThat(tally.computeSharedEndOffset(last -> !last.equals(divergent))).isEqualTo(expectedEndOffset);
+  }
+
   private static void addGrants(VoteTally tally, String grants) {
     for (int index = 0; index < grants.length(); index++) {
       char kind = grants.charAt(index);

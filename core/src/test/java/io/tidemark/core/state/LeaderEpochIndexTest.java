@@ -168,7 +168,7 @@ class LeaderEpochIndexTest {
   }
 
   private void startRestoredTerm(long firstOffset) {
-    startTerm(firstOffset, new ActivationPayload(List.of(), Map.of(), true, Optional.empty(), true));
+    startTerm(firstOffset, new ActivationPayload(List.of(), Map.of(), true, Optional.empty(), true, Optional.empty()));
   }
 
   private long startTerm(long firstOffset, boolean mayFollowRestore) {

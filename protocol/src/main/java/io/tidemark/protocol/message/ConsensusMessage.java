@@ -64,10 +64,11 @@ public sealed interface ConsensusMessage {
    * @param rollback what the sender had reported as durable, if its disk has been replaced by another since
    * @param removed whether the log had left the sender before that
    * @param candidateActivation the newest activation of the candidate's node that the sender knows
+   * @param last the end of the sender's log; absent before release 0.3.0
    */
   @WireTag(4)
   record Vote(long candidateNonce, boolean lost, Optional<LogPosition> rollback, boolean removed,
-      Optional<Activation> candidateActivation) implements ConsensusMessage {}
+      Optional<Activation> candidateActivation, Optional<LogPosition> last) implements ConsensusMessage {}
 
   /** The payload holds the entries that follow {@code previous}; it may be empty. */
   @WireTag(5)

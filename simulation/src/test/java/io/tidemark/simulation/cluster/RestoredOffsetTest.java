@@ -74,9 +74,8 @@ class RestoredOffsetTest extends RestoreScenario {
         Optional.of(Precondition.FORCED));
   }
 
-  /** A known issue: the restored end includes the copy's uncommitted records, which the original may have replaced. */
   @Test
-  void expectedToFailOffsetWithinTheUncommittedEndOfACopyNeedsALeaderEpochId() {
+  void offsetWithinTheUncommittedEndOfACopyNeedsALeaderEpochId() {
     Response.LogLocation log = startWithOneRecord();
     SimulatedClient producer = cluster.createClient(1);
     var session = awaitResult(producer.getAsyncClient().openSession(log, "", TIMEOUT));
@@ -97,8 +96,9 @@ class RestoredOffsetTest extends RestoreScenario {
     appendValue(log, "next");
 
     assertThat(readValues(log)).containsExactly("kept", "uncommitted", "next");
-    // A reader of "discarded" continues at offset 2, and should be refused.
-    assertThat(countRecordsFrom(log, 2)).isOne();
+    // A reader of "discarded" continues at offset 2.
+    assertThatThrownBy(() -> countRecordsFrom(log, 2)).hasMessageContaining("restored to offset 1");
+    assertThat(countRecordsFrom(log, 1)).isEqualTo(2);
   }
 
   @Test
