@@ -71,7 +71,7 @@ Two earlier runs at a higher load were abandoned: eight readers per host at diff
 ## Open
 
 - **A copy taken under load ends with uncommitted records.** The original cluster replaced 477 of them after its restart, and the restored one committed them. The histories thus diverge below the restored end, and a read from a bare offset between the two points is accepted.
-  No acknowledged record of the copy was lost. Recording the highest commit point that a restored disk knows, instead of the end, would refuse those offsets and a few valid ones. The recorder now pauses its producers for the copy.
+  No acknowledged record of the copy was lost. Recording the highest commit point that a restored disk knows, instead of the end, would refuse those offsets and a few valid ones. The recorder now pauses its producers for the copy. [Decision 246](../decisions/246-restored-offset.md) has since fixed this.
 - **`ClientContext` removes no `LogRoute`.** The proxy had 210 after about 100 deleted logs, and a node 87. An idle session holds its route and gets new locations through that map, so eviction by age alone would be wrong.
 - One more task per relayed message changed the simulator's schedule, and failed one test each of `StripedReadTest`, `SharedReadTest` and `RackRelayTest`. They pass with their seed only.
 
