@@ -33,3 +33,4 @@
 | [237 Runs before 0.3.0](237-runs-before-0.3.0.md) | Every run of the benchmark workloads, beside Kafka and the baseline; hardware limits; counts in the simulator |
 | [207 The full job for ten minutes](207-full-job-for-ten-minutes.md) | Long runs, TLS and faults on separate machines |
 | [227 A hundred machines again](227-scale-rows-again.md) | The `scale` rows with larger segments; the seconds of a rack's loss |
+| [222 The append path in turn, again](222-append-path-in-turn-again.md) | `stall`, `peak` and `light` beside 0.2.0, the baseline and BookKeeper; TLS costs more than before |
