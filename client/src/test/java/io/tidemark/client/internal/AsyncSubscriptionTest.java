@@ -201,6 +201,16 @@ class AsyncSubscriptionTest implements SubscriptionListener {
   }
 
   @Test
+  void staysOnAnIdleReplicaWhileQueriesForTheEndOfTheLogTimeOut() {
+    Request subscription = subscribe(SubscriptionSpec.followFrom(0), 0, 0);
+
+    assertThat(cluster.takeRequests(60_000))
+        .noneMatch(request -> request.link() == subscription.link() && request.requestId() == subscription.requestId())
+        .extracting(Request::message).filteredOn(LogRequest.class::isInstance)
+        .containsOnly(new LogRequest.Subscribe(LOCATION.logId(), LogRequest.FROM_END, true, "", 0));
+  }
+
+  @Test
   void pingsLessOftenWithAQuietTimeAndStillLeavesAPausedReplica() {
     AsyncClient nodeClient = cluster.connectClient(ClientOptions.builder().useProxies(false).build());
     nodeClient.subscribe(LOCATION, SubscriptionSpec.followFrom(0), this).setQuietTime(Duration.ofSeconds(2));

@@ -3,7 +3,9 @@ package io.tidemark.simulation.scenario;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.MessageRule;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -67,6 +69,17 @@ class LimitedBandwidthTest extends LoadScenario {
     nodeC.kill();
 
     assertThat(measureLoad(0.7, ofMillis(400)).getLatency(1)).isLessThan(ofMillis(150));
+  }
+
+  /** A known issue: the empty append that tests for a loss overtakes relayed entries, so a follower rejects it. */
+  @Test
+  @Tag("long")
+  void expectedToFailRestartsNoStreamAtTheStartOfAnOverload() {
+    MessageRule rejections = filter.holdMessages(ConsensusMessage.AppendRejected.class, _ -> true);
+
+    runLoad(3, ofMillis(400));
+
+    assertThat(rejections.getMatchCount()).as("rejections, although no message was lost").isPositive();
   }
 
   @Test
