@@ -54,6 +54,8 @@ public final class ShardedConsumer implements AutoCloseable {
   private final String logName;
   private final ReadOptions options;
   private final List<Response.LogLocation> partitions;
+  /** The partition number of {@code partitions.get(0)}; above 0 only if {@code logName} names one partition. */
+  private final int firstPartition;
   private final boolean hasKeyShards;
   /** The registered filter of the first key shard when this instance joined. */
   private final RecordFilter firstFilter;
@@ -74,6 +76,7 @@ public final class ShardedConsumer implements AutoCloseable {
     this.options = options;
     String name = options.getConsumerName();
     partitions = client.resolvePartitions(logName);
+    firstPartition = Partitions.findIndex(partitions.get(0).name()).orElse(0);
     Optional<ConsumerInfo> firstShard = findStart(ShardNames.formatName(name, 0)).consumer();
     if (firstShard.isEmpty()) {
       ReadOptions.requireConsumer(findStart(name), partitions.get(0), name);
@@ -111,7 +114,7 @@ public final class ShardedConsumer implements AutoCloseable {
 
   /** Returns the partition of the last records; 0 in a log without partitions. */
   public int getPartition() {
-    return partition;
+    return firstPartition + partition;
   }
 
   /** Returns {@link LogReader#getPositionToken()} of the last records. */
@@ -119,7 +122,10 @@ public final class ShardedConsumer implements AutoCloseable {
     return Objects.requireNonNull(reader, "the last poll returned no records").getPositionToken(partition);
   }
 
-  /** Returns the shards of the last poll. Those of partition P are numbered from P times the number of key shards. */
+  /**
+   * Returns the shards of the last poll. Those of partition P are numbered from P times the number of key shards, or
+   * from 0 if the instance has joined that partition by its name.
+   */
   public List<Integer> listShards() {
     return List.copyOf(shards.keySet());
   }
@@ -287,7 +293,7 @@ public final class ShardedConsumer implements AutoCloseable {
 
   /** Subscribes from the lowest position of the partition's shards. Each shard skips the records below its own. */
   private void openPartition(PartitionedReader target, Response.LogLocation location) {
-    int index = Partitions.findIndex(location.name()).orElse(0);
+    int index = Partitions.findIndex(location.name()).orElse(0) - firstPartition;
     Map<Integer, Shard> held = shards.subMap(index * shardsPerPartition, (index + 1) * shardsPerPartition);
     if (held.isEmpty()) {
       return;

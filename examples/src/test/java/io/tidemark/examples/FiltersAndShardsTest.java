@@ -146,6 +146,25 @@ class FiltersAndShardsTest {
   }
 
   @Test
+  void sharesTheKeyShardsOfOnePartitionThatIsJoinedByItsName() throws Exception {
+    admin.createPartitionedLog(logName + "-partitioned", 2, Map.of());
+    String name = Partitions.formatName(logName + "-partitioned", 1);
+    admin.registerConsumer(name, ConsumerRegistration.fromFloor("indexer").withShardCount(2));
+    appendRecords(client, name);
+    List<Long> offsets = new ArrayList<>();
+    try (ShardedConsumer consumer = client.joinConsumer(name, "indexer")) {
+      TestCluster.waitUntil("all records", () -> {
+        consumer.poll(POLL_TIMEOUT).forEach(record -> offsets.add(record.offset()));
+        return offsets.size() >= RECORD_COUNT;
+      });
+      assertThat(consumer.getPartition()).isOne();
+      consumer.checkpoint();
+    }
+    assertThat(offsets.stream().sorted().toList()).isEqualTo(listOffsets(offset -> true));
+    assertThat(admin.listConsumers(name)).hasSize(2).allMatch(shard -> shard.checkpointOffset() == RECORD_COUNT);
+  }
+
+  @Test
   void completesARegistrationOnPartitionsOnlyWithTheSameFilter() {
     String name = logName + "-partitioned";
     admin.createPartitionedLog(name, 2, Map.of());
