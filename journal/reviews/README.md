@@ -27,3 +27,4 @@
 | [206 Changed tests](206-changed-tests.md) | Snapshots of shards and filters, shared reads of a cluster and its copy, and gaps in test coverage; by reading only |
 | [240 Soak and promise check](240-soak-and-promise-check.md) | An hour under faults, limited links with proxies, the upgrade and the mutants; false damage in the archive, and two gaps after a restore |
 | [245 Console and quotas](245-console-and-quotas.md) | Quotas on every interface through a kill, the console during outages, and advice for a refused snapshot |
+| [247 Changed tests](247-changed-tests.md) | The campaign, fault runs and upgrade on the merged code; a sharded consumer that could not join a partition, and two dropped tests |
