@@ -34,3 +34,4 @@
 | [207 The full job for ten minutes](207-full-job-for-ten-minutes.md) | Long runs, TLS and faults on separate machines |
 | [227 A hundred machines again](227-scale-rows-again.md) | The `scale` rows with larger segments; the seconds of a rack's loss |
 | [222 The append path in turn, again](222-append-path-in-turn-again.md) | `stall`, `peak` and `light` beside 0.2.0, the baseline and BookKeeper; TLS costs more than before |
+| [228 500 logs on tmpfs](228-many-logs-on-tmpfs.md) | Three unverified runs at a p99 of 134 to 390 ms |
