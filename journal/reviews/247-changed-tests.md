@@ -44,4 +44,4 @@ it ran the former test against the new code. The runs below used `23debf96`, on 
 ## Not covered
 
 The other mutants, the soak, TLS, stock Kafka clients, real network delay, and the join of a named partition through HTTP or the command line. No run had quotas set or starved a leader on purpose,
-and none counted whether grouped appends or block stripes occurred. The runs above precede `1d2b314c`, which adds a field to votes.
+and none counted whether grouped appends or block stripes occurred. The runs above precede `1d2b314c`, which adds a field to votes. Only seeds 1 to 1,000 and the upgrade (120 s) were repeated after it, on `51c4cde4`; both passed.
