@@ -33,3 +33,16 @@ My wrong guess was that the limit on background reads had fallen to its minimum,
 ## Second question
 
 Does the merged code hold for ten minutes on other machines, with the large caches? If not at 150,000/s, at which rate? What do faults and TLS cost there?
+
+## Second cluster
+
+`54d25aa2` without a trace, on 24 new machines, of which I replaced none. The nodes used the root disk, with a capacity of 20 GiB. One run each; times are in ms.
+
+| Rate | Caches | Result | Append p50, p99, slowest | Delivery p50, p99, slowest |
+| --- | --- | --- | --- | --- |
+| 150,000/s | Large | **Stopped after 90 s.** The leader was about 10 s behind until it handed over at second 53. The appends were current by second 70, but one host's readers were 38 s late and losing | | |
+| 100,000/s | Large | Ten minutes without a failed append, but **incomplete:** eight readers did not finish. Two elections | 22, 340, 3,633 | 97, 26,591, 153,879 |
+| 60,000/s | Default | **Verified** for ten minutes: 37 million records, 605 flush stalls, no election | 16, 58, 325 | 54, 14,017, 26,526 |
+
+At 60,000/s, three reader machines waited 3.3 to 4.9 cores in the one sample. Readers fell 26 s behind in the fifth to seventh minute, and were current again in the ninth. Descriptors and disk stayed flat.
+Resident memory did not: from minute 2 to minute 9 it rose by 125 to 196 MiB on the nodes, and by 34 to 55 MiB on the proxies. The pools keep their peak, which fits the backlog, but I did not confirm that.
