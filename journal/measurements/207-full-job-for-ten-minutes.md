@@ -46,3 +46,8 @@ Does the merged code hold for ten minutes on other machines, with the large cach
 
 At 60,000/s, three reader machines waited 3.3 to 4.9 cores in the one sample. Readers fell 26 s behind in the fifth to seventh minute, and were current again in the ninth. Descriptors and disk stayed flat.
 Resident memory did not: from minute 2 to minute 9 it rose by 125 to 196 MiB on the nodes, and by 34 to 55 MiB on the proxies. The pools keep their peak, which fits the backlog, but I did not confirm that.
+
+## Third question
+
+Two of five leaders could not hold 150,000/s with three readers in [entry 165](165-append-latency-between-machines.md). Does every leader hold it now that a starved one hands over? That needs the hosts' real steal:
+five servers, four producer machines and one for the readers.
