@@ -47,7 +47,29 @@ Does the merged code hold for ten minutes on other machines, with the large cach
 At 60,000/s, three reader machines waited 3.3 to 4.9 cores in the one sample. Readers fell 26 s behind in the fifth to seventh minute, and were current again in the ninth. Descriptors and disk stayed flat.
 Resident memory did not: from minute 2 to minute 9 it rose by 125 to 196 MiB on the nodes, and by 34 to 55 MiB on the proxies. The pools keep their peak, which fits the backlog, but I did not confirm that.
 
+With TLS and default caches, 80 s at 60,000/s verified: append p50 20, p99 63, slowest 215; delivery p99 998.
+
+**A run with faults gave no result.** With TLS at 60,000/s, one proxy was paused and another killed, then the leader was paused and its successor killed. The run had printed nothing when its timeout of 155 s ended it, and I
+returned the machines before I had read its logs. The cause is unknown. The same faults of leaders verified without proxies and TLS, below.
+
 ## Third question
 
 Two of five leaders could not hold 150,000/s with three readers in [entry 165](165-append-latency-between-machines.md). Does every leader hold it now that a starved one hands over? That needs the hosts' real steal:
 five servers, four producer machines and one for the readers.
+
+`54d25aa2` with default settings, stalls and three readers, on twelve machines; 25 s measured per leader. All five runs verified at 150,000/s. No leader was starved enough to hand over, so these hosts were easier than those of entry 165. The probe was not run.
+
+| Leader | Cores that it waited | Append p50, p99, slowest | Delivery p99 |
+| --- | --- | --- | --- |
+| 1 | 0.0 | 11, 64, 117 | 135 |
+| 2 | 0.3 | 11, 120, 191 | 194 |
+| 3 | 0.8 | 12, 30, 106 | 95 |
+| 4 | 1.7 | 21, 181, 292 | 220 |
+| 5 | 0.4 | 13, 117, 170 | 151 |
+
+In a sixth run the leader was paused for 3 s, and 9 s after its return the leader was killed. My script killed that one's successor too. The run verified at the full rate, with three nodes for its last 15 s.
+
+- **The pause cost 3,918 ms,** against a target of 750. A successor was elected after about 0.3 s, but it was node 4, which could not carry the load, and handed over 3.2 s later. The choice of a successor ignores its processors.
+- The two kills cost 449 ms, and later appends up to 1,065.
+
+The three clusters took about 210 core-hours. The last one stayed idle for 23 minutes, or 26 core-hours, before I returned it.
