@@ -19,6 +19,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
@@ -30,6 +32,16 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Opens the data directories that releases have written; see {@code src/test/stored-data/create-fixture}. */
 class StoredDataTest {
+  /** A link to the unpacked archive. The fixtures' {@code archive-uri} names it through the working directory. */
+  private static final Path ARCHIVE_LINK = Path.of("target/fixture-archive");
+
+  /**
+   * The lag grows with the clock and with the new term's entries. An unpacked directory has no witness, so it counts as
+   * restored, which suspends Kafka commits and begins a new epoch of position tokens.
+   */
+  private static final List<String> CHANGING_FIELDS =
+      List.of("lag_millis", "lag_bytes", "kafka_suspension", "awaits_resume", "position_token");
+
   @TempDir
   Path directory;
 
@@ -62,11 +74,33 @@ class StoredDataTest {
     NodeConfig config = unpackFixture(fixture);
     Files.delete(config.dataDirectory().resolve("catalog"));
     Files.delete(config.dataDirectory().resolve("access"));
+    Path namesFile = directory.resolve("expected/log-names");
+    List<String> logNames = Files.exists(namesFile) ? Files.readAllLines(namesFile) : List.of("orders", "recent");
 
     try (NodeProcess _ = NodeProcess.start(config)) {
       assertThat(runCommand(config, "log list")).extracting(log -> log.get("log").asString())
-          .containsExactlyInAnyOrder("orders", "recent");
+          .containsExactlyInAnyOrderElementsOf(logNames);
       assertRecordedOutputs(config);
+    }
+  }
+
+  @Test
+  void continuesTheRestoredArchiveOfFormat3() throws IOException {
+    NodeConfig config = unpackFixture(Path.of("src/test/stored-data/0.3.0.tar.gz"));
+    try (NodeProcess _ = NodeProcess.start(config);
+        TidemarkClient client = TidemarkClient.connect(config.listenAddress().toString());
+        AppendSession session = client.openSession("invoices", "billing")) {
+      assertThat(session.append(null, "after-upgrade".getBytes(UTF_8)).join()).isEqualTo(250);
+      long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(60);
+      while (runCommand(config, "log status invoices").getFirst().get("archived_offset").asLong() < 251) {
+        assertThat(deadlineNanos - System.nanoTime()).as("the time left for the upload").isPositive();
+        LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
+      }
+
+      assertThat(runCommand(config, "read invoices --from 0")).hasSize(251);
+      String storedToken = parseLines(Files.readString(directory.resolve("expected/restored-records.jsonl"))).getLast()
+          .get("position_token").asString();
+      assertThat(runCommand(config, "read invoices --from 250 --position-token " + storedToken)).hasSize(1);
     }
   }
 
@@ -88,9 +122,12 @@ class StoredDataTest {
   private NodeConfig unpackFixture(Path fixture) throws IOException {
     Process tar = new ProcessBuilder("tar", "-xzf", fixture.toString(), "-C", directory.toString()).inheritIO().start();
     assertThat(tar.onExit().join().exitValue()).isZero();
+    Files.deleteIfExists(ARCHIVE_LINK);
+    Files.createSymbolicLink(ARCHIVE_LINK, directory.resolve("fixture-archive"));
     try (var socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       return NodeConfig.parse(Map.of("cluster-id", "fixture", "node-id", "1", "disk-capacity", "64MiB",
           "nodes", "1@rack-a@127.0.0.1:" + socket.getLocalPort(),
+          "archive-roots", "file:///proc/self/cwd/" + ARCHIVE_LINK,
           "data-directory", directory.resolve("data").toString(),
           "witness-directory", directory.resolve("witness").toString()));
     }
@@ -109,7 +146,7 @@ class StoredDataTest {
     }
   }
 
-  /** A later release may print more fields. The lag grows with the clock and with the new term's entries. */
+  /** A later release may print more fields. */
   private static void assertContainsFields(String location, JsonNode actual, JsonNode expected) {
     if (!expected.isContainer()) {
       assertThat(actual).as(location).isEqualTo(expected);
@@ -119,7 +156,7 @@ class StoredDataTest {
         assertContainsFields(location + "[" + index + "]", actual.get(index), expected.get(index));
       }
     } else {
-      expected.propertyNames().stream().filter(name -> !name.equals("lag_millis") && !name.equals("lag_bytes"))
+      expected.propertyNames().stream().filter(name -> !CHANGING_FIELDS.contains(name))
           .forEach(name -> assertContainsFields(location + "." + name, actual.path(name), expected.get(name)));
     }
   }
