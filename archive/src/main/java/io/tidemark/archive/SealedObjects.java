@@ -15,10 +15,13 @@ import java.util.concurrent.CompletableFuture;
 final class SealedObjects {
   private static final int MAX_BYTES = 128 << 20;
 
+  /** Nodes of release 0.3.0 refuse a higher version, and must read these objects during a rolling upgrade. */
+  private static final int WRITTEN_VERSION = FormatVersion.V3;
+
   private SealedObjects() {}
 
   static <T> CompletableFuture<Void> putValue(ObjectStore store, String key, Codec<T> codec, T value) {
-    ByteBuf buffer = Unpooled.buffer().writeInt(FormatVersion.CURRENT);
+    ByteBuf buffer = Unpooled.buffer().writeInt(WRITTEN_VERSION);
     codec.write(buffer, value);
     buffer.writeInt(Checksums.computeCrc(buffer, 0, buffer.writerIndex()));
     return store.putObject(key, List.of(ByteBufUtil.getBytes(buffer)));

@@ -11,8 +11,10 @@ public final class FormatVersion {
   public static final int V2 = 2;
   /** The format of release 0.3.0. */
   public static final int V3 = 3;
+  /** The format of release 0.4.0. */
+  public static final int V4 = 4;
   /** The newest format that this release reads and writes. */
-  public static final int CURRENT = V3;
+  public static final int CURRENT = V4;
 
   private FormatVersion() {}
 

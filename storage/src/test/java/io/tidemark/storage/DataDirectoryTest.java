@@ -9,6 +9,7 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.storage.fs.RealFileSystem;
 import io.tidemark.storage.io.FileFormat;
@@ -86,10 +87,10 @@ class DataDirectoryTest {
   void refusesNewerFormat() throws IOException {
     DataDirectory.open(context, root, "east", 1).close();
     ByteBuf identity = Unpooled.wrappedBuffer(Files.readAllBytes(root.resolve("identity")));
-    identity.setInt(8, 4).setInt(0, Checksums.computeCrc(identity, 4, 12 + identity.getInt(12)));
+    identity.setInt(8, 1000).setInt(0, Checksums.computeCrc(identity, 4, 12 + identity.getInt(12)));
     Files.write(root.resolve("identity"), identity.array());
 
-    assertRefused("east", 1, "format version 4");
+    assertRefused("east", 1, "format version 1000");
   }
 
   @Test
@@ -101,7 +102,7 @@ class DataDirectoryTest {
     DataDirectory.open(context, root, "east", 1).close();
 
     ByteBuf identity = Unpooled.wrappedBuffer(Files.readAllBytes(file));
-    assertThat(List.of(identity.getInt(8), identity.getInt(4096 + 8))).containsExactly(3, 3);
+    assertThat(List.of(identity.getInt(8), identity.getInt(4096 + 8))).containsOnly(FormatVersion.CURRENT);
   }
 
   @Test

@@ -44,7 +44,12 @@ public final class SimulationRun {
     ClusterBuilder builder =
         drawCluster(faultParameters, random).nodeSetting("coalescing", seed % 4 == 0 ? "always" : "auto")
             .nodeSetting("async-writes", Boolean.toString(seed % 3 == 2));
-    int initialFormat = seed % 5 != 1 ? FormatVersion.CURRENT : seed % 10 == 1 ? FormatVersion.V1 : FormatVersion.V2;
+    int initialFormat = switch (Math.floorMod(seed, 10)) {
+      case 1 -> FormatVersion.V1;
+      case 6 -> FormatVersion.V2;
+      case 7 -> FormatVersion.V3;
+      default -> FormatVersion.CURRENT;
+    };
     builder.formatVersion(initialFormat);
     boolean isManaged = random.drawChance(MANAGED_PROBABILITY);
     SimulatedCluster cluster =
@@ -54,7 +59,7 @@ public final class SimulationRun {
     try {
       WorkloadParameters parameters = WorkloadParameters.draw(random);
       cluster.getTrace().writeLine(() -> parameters + " " + faultParameters);
-      if (seed % 19 < 6 && initialFormat == FormatVersion.CURRENT) {
+      if (seed % 19 < 6 && initialFormat >= FormatVersion.V3) {
         parameters.logSettings().putAll(drawArchive(cluster.getObjectStore(), random));
       }
       Response.LogLocation log = cluster.createLog("events", parameters.logSettings(),
@@ -62,7 +67,7 @@ public final class SimulationRun {
       // Every cluster starts with a unanimous election, which would hide how often the faults cause one.
       cluster.getCoverage().clear();
       cluster.getNetwork().setConditions(drawMessageFaults(cluster.getNetwork().getConditions(), random));
-      boolean hasQuota = seed % 19 < 5 && initialFormat == FormatVersion.CURRENT;
+      boolean hasQuota = seed % 19 < 5 && initialFormat >= FormatVersion.V3;
       for (int count = 0; hasQuota && count < 3; count++) {
         cluster.createClient(ClientOptions.builder().rack(count == 0 ? "rack-1" : ""), LIMITED_USER);
       }
@@ -109,7 +114,7 @@ public final class SimulationRun {
 
   /** Choices with different prime moduli are independent, so a campaign runs every combination of them. */
   private static void startOptionalClients(Workload workload, long seed, int initialFormat) {
-    if (seed % 23 < 6 && initialFormat == FormatVersion.CURRENT) {
+    if (seed % 23 < 6 && initialFormat >= FormatVersion.V3) {
       workload.startPartitionOperator();
     }
     if (seed % 7 < 2) {
