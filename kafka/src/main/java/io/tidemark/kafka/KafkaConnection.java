@@ -38,9 +38,10 @@ final class KafkaConnection implements RawFrameListener {
   private static final int MAX_OPEN_REQUESTS = 64;
   /** Reading goes on below this many waiting frames, so that a disconnection is noticed during a long poll. */
   private static final int MAX_WAITING_FRAMES = 2;
-  /** The limits during a commit, which must notice a disconnection behind the client's pipelined commits. */
+  /** The limit during a commit, which must notice a disconnection behind the client's pipelined commits. */
   private static final int MAX_FRAMES_BEHIND_COMMIT = 256;
-  private static final int MAX_BYTES_BEHIND_COMMIT = 128 << 10;
+  /** A frame that would have to wait beyond this stays in the socket. */
+  private static final int MAX_WAITING_BYTES = 128 << 10;
 
   /** The read-ahead of a consumer that pauses for much longer is discarded, although it was charged. */
   private static final long MAX_FETCH_THROTTLE_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -52,7 +53,7 @@ final class KafkaConnection implements RawFrameListener {
   private final Connection socket;
   private final Executor loop;
   private final Authenticator authenticator;
-  private final Deque<ByteBuf> waitingFrames = new ArrayDeque<>();
+  private final WaitingFrames waitingFrames;
   private final Deque<OpenRequest> openRequests = new ArrayDeque<>();
   /** Created for the first request that needs an identity. */
   private @Nullable Dispatcher dispatcher;
@@ -60,6 +61,7 @@ final class KafkaConnection implements RawFrameListener {
   private ClientSoftware software = ClientSoftware.UNNAMED;
   private boolean advancing;
   private boolean reading = true;
+  private boolean hasDeferredFrame;
   private boolean closing;
   /** Set from the closing of the socket until the last request with acks=0 has completed. */
   private @Nullable String closeReason;
@@ -68,6 +70,7 @@ final class KafkaConnection implements RawFrameListener {
     this.context = context;
     this.socket = socket;
     loop = new ConnectionExecutor(socket);
+    waitingFrames = new WaitingFrames(context.resources().getRequestQuota(), () -> loop.execute(this::closeForMemory));
     authenticator = new Authenticator(context.security(), socket);
   }
 
@@ -82,6 +85,13 @@ final class KafkaConnection implements RawFrameListener {
   }
 
   @Override
+  public boolean acceptsFrame(int frameBytes) {
+    hasDeferredFrame = !(waitingFrames.isEmpty() && canStartRequest())
+        && waitingFrames.getSizeBytes() + frameBytes > MAX_WAITING_BYTES;
+    return !hasDeferredFrame;
+  }
+
+  @Override
   public ResponseBudget getResponseBudget() {
     return context.resources().getResponseBudget();
   }
@@ -89,28 +99,22 @@ final class KafkaConnection implements RawFrameListener {
   @Override
   public void onFrame(ByteBuf frame) {
     authenticator.checkCertificate();
-    waitingFrames.add(frame.retain());
+    hasDeferredFrame = false;
+    waitingFrames.addFrame(frame.retain());
     advanceRequests();
   }
 
   @Override
   public void onClosed(Connection connection, String reason) {
     closeReason = reason;
-    waitingFrames.removeIf(frame -> {
-      boolean isDiscarded = !ProduceHandler.hasAcksZero(frame);
-      if (isDiscarded) {
-        frame.release();
-      }
-      return isDiscarded;
-    });
+    waitingFrames.discardFrames(frame -> !ProduceHandler.hasAcksZero(frame));
     advanceRequests();
   }
 
   private void finishClosing(String reason) {
     closeReason = null;
     closing = true;
-    waitingFrames.forEach(ByteBuf::release);
-    waitingFrames.clear();
+    waitingFrames.discardFrames(_ -> true);
     authenticator.close();
     if (dispatcher != null) {
       dispatcher.close(reason);
@@ -126,7 +130,7 @@ final class KafkaConnection implements RawFrameListener {
     try {
       sendResponses();
       while (!waitingFrames.isEmpty() && canStartRequest()) {
-        ByteBuf frame = waitingFrames.removeFirst();
+        ByteBuf frame = waitingFrames.removeFirstFrame();
         try {
           startRequest(frame);
         } finally {
@@ -148,8 +152,11 @@ final class KafkaConnection implements RawFrameListener {
         && (isClosing() || waitingFrames.isEmpty() && openRequests.stream().noneMatch(OpenRequest::hasAcksZero))) {
       finishClosing(closeReason);
     }
-    boolean hasCapacity = waitingFrames.size() < MAX_WAITING_FRAMES || canReadBehindCommit();
-    if (reading != hasCapacity) {
+    if (!waitingFrames.updateReservation()) {
+      closeForMemory();
+    }
+    boolean hasCapacity = waitingFrames.getFrameCount() < MAX_WAITING_FRAMES || canReadBehindCommit();
+    if (reading != hasCapacity || hasDeferredFrame) {
       reading = hasCapacity;
       socket.setReading(hasCapacity);
     }
@@ -157,8 +164,8 @@ final class KafkaConnection implements RawFrameListener {
 
   private boolean canReadBehindCommit() {
     return !openRequests.isEmpty() && openRequests.getLast().request().getKey() == ApiKey.OFFSET_COMMIT
-        && waitingFrames.size() < MAX_FRAMES_BEHIND_COMMIT
-        && waitingFrames.stream().mapToLong(ByteBuf::readableBytes).sum() < MAX_BYTES_BEHIND_COMMIT;
+        && waitingFrames.getFrameCount() < MAX_FRAMES_BEHIND_COMMIT
+        && waitingFrames.getSizeBytes() < MAX_WAITING_BYTES;
   }
 
   private boolean isClosing() {
@@ -195,6 +202,13 @@ final class KafkaConnection implements RawFrameListener {
     // The further requests of a throttled producer wait in its socket.
     boolean isExclusive =
         dispatcher == null || !dispatcher.allowsPipelining(request) || computeThrottleMillis(request) > 0;
+    if (request.getKey() == ApiKey.PRODUCE && dispatcher != null && !dispatcher.allowsPipelining(request)) {
+      // The handler keeps the frame while it looks up a log or a producer, before a replica counts the batch.
+      MemoryQuota.Reservation reservation = getFrameQuota().tryOverdraw(frame.writerIndex());
+      if (reservation != null) {
+        reply.whenComplete((_, _) -> reservation.close());
+      }
+    }
     openRequests.add(new OpenRequest(request, reply, isExclusive, hasAcksZero));
     reply.whenComplete((_, _) -> loop.execute(this::advanceRequests));
   }
@@ -232,6 +246,16 @@ final class KafkaConnection implements RawFrameListener {
       default -> 0;
     };
     return Math.clamp(Math.ceilDiv(delayNanos, TimeUnit.MILLISECONDS.toNanos(1)), 0, Integer.MAX_VALUE);
+  }
+
+  private void closeForMemory() {
+    if (!closing && !waitingFrames.isEmpty()) {
+      LOGGER.warn("closing the Kafka {}: the node has no memory for its {} bytes of waiting requests", socket,
+          waitingFrames.getSizeBytes());
+      closeSocket();
+      waitingFrames.discardFrames(_ -> true);
+      waitingFrames.updateReservation();
+    }
   }
 
   private void closeSocket() {

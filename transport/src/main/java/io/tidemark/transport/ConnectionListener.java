@@ -26,6 +26,14 @@ public interface ConnectionListener {
     return null;
   }
 
+  /**
+   * Returns whether the rest of a large frame of {@code frameBytes} may be read now. Otherwise it stays in the socket
+   * and reserves no memory, and the next call of {@link Connection#setReading} asks again.
+   */
+  default boolean acceptsFrame(int frameBytes) {
+    return true;
+  }
+
   /** Returns the budget for unsent frames, or null if there is none. Asked once, when the connection opens. */
   default @Nullable ResponseBudget getResponseBudget() {
     return null;

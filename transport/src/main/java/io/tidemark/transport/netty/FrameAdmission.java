@@ -2,6 +2,7 @@ package io.tidemark.transport.netty;
 
 import io.tidemark.transport.MemoryQuota;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +15,18 @@ final class FrameAdmission {
   static final int MAX_UNRESERVED_BYTES = 32 << 10;
 
   private final Supplier<@Nullable MemoryQuota> getQuota;
+  private final IntPredicate acceptsFrame;
   private final Runnable onWaitingChanged;
   private final Runnable onStalled;
   private final AtomicLong receivedBytes = new AtomicLong();
   private MemoryQuota.@Nullable Reservation reservation;
+  /** The size of the current frame while the listener does not accept it, or 0. */
+  private int deferredFrameBytes;
 
   /** {@code onWaitingChanged} and {@code onStalled} are called on any thread. */
-  FrameAdmission(Supplier<@Nullable MemoryQuota> getQuota, Runnable onWaitingChanged, Runnable onStalled) {
+  FrameAdmission(Supplier<@Nullable MemoryQuota> getQuota, IntPredicate acceptsFrame, Runnable onWaitingChanged,
+      Runnable onStalled) {
+    this.acceptsFrame = acceptsFrame;
     this.getQuota = getQuota;
     this.onWaitingChanged = onWaitingChanged;
     this.onStalled = onStalled;
@@ -33,6 +39,12 @@ final class FrameAdmission {
       return true;
     }
     if (reservation == null && arrivedBytes >= MAX_UNRESERVED_BYTES) {
+      if (!acceptsFrame.test(frameBytes)) {
+        deferredFrameBytes = frameBytes;
+        onWaitingChanged.run();
+        return false;
+      }
+      deferredFrameBytes = 0;
       MemoryQuota.Reservation requested = quota.reserve(frameBytes);
       reservation = requested;
       requested.runWhenGranted(() -> requested.watchProgress(receivedBytes::get, onStalled));
@@ -44,9 +56,16 @@ final class FrameAdmission {
     return reservation != null && reservation.isGranted();
   }
 
+  /** Offers the listener the frame that it has not accepted, if there is one. */
+  void retryDeferredFrame() {
+    if (deferredFrameBytes > 0) {
+      admitFrame(deferredFrameBytes, MAX_UNRESERVED_BYTES);
+    }
+  }
+
   /** Returns whether the socket must not be read. */
   boolean isWaiting() {
-    return reservation != null && !reservation.isGranted();
+    return deferredFrameBytes > 0 || (reservation != null && !reservation.isGranted());
   }
 
   void recordInput(int byteCount) {
@@ -55,13 +74,14 @@ final class FrameAdmission {
 
   /** Call this when the current frame has been delivered or discarded. */
   void releaseFrame() {
+    boolean wasWaiting = isWaiting();
+    deferredFrameBytes = 0;
     if (reservation != null) {
-      boolean wasWaiting = isWaiting();
       reservation.close();
       reservation = null;
-      if (wasWaiting) {
-        onWaitingChanged.run();
-      }
+    }
+    if (wasWaiting) {
+      onWaitingChanged.run();
     }
   }
 }

@@ -38,7 +38,7 @@ final class FrameDecoder {
 
   /** {@code frameConsumer} receives the buffer and the start index of each complete frame. */
   FrameDecoder(ByteBufAllocator allocator, ObjIntConsumer<ByteBuf> frameConsumer) {
-    this(allocator, frameConsumer, new FrameAdmission(() -> null, () -> {}, () -> {}));
+    this(allocator, frameConsumer, new FrameAdmission(() -> null, frameBytes -> true, () -> {}, () -> {}));
   }
 
   FrameDecoder(ByteBufAllocator allocator, ObjIntConsumer<ByteBuf> frameConsumer, FrameAdmission admission) {

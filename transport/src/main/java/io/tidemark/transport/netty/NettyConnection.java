@@ -49,7 +49,8 @@ final class NettyConnection implements Connection {
   private final FrameDecoder decoder;
   private final FrameProgress frameProgress = new FrameProgress();
   private final SendProgress sendProgress = new SendProgress();
-  private final FrameAdmission admission = new FrameAdmission(this::getFrameQuota, this::onWaitingChanged,
+  private final FrameAdmission admission = new FrameAdmission(this::getFrameQuota, this::acceptsFrame,
+      this::onWaitingChanged,
       () -> closeLater("the rest of a frame did not arrive while other clients waited for its memory"));
   private final Runnable flushTask = this::flushFrames;
   /** The first reason for closing. Once it is set, no frame is delivered. */
@@ -136,7 +137,10 @@ final class NettyConnection implements Connection {
   @Override
   public void setReading(boolean reading) {
     this.reading = reading;
-    runOnLoop(this::applyReading);
+    runOnLoop(() -> {
+      admission.retryDeferredFrame();
+      applyReading();
+    });
   }
 
   @Override
@@ -284,6 +288,10 @@ final class NettyConnection implements Connection {
 
   private @Nullable MemoryQuota getFrameQuota() {
     return listener == null ? null : listener.getFrameQuota();
+  }
+
+  private boolean acceptsFrame(int frameBytes) {
+    return listener == null || listener.acceptsFrame(frameBytes);
   }
 
   private void onWaitingChanged() {

@@ -95,7 +95,7 @@ class MemoryQuotaTest {
   }
 
   private FrameAdmission createAdmission() {
-    return new FrameAdmission(() -> quota, () -> {}, () -> {});
+    return new FrameAdmission(() -> quota, frameBytes -> true, () -> {}, () -> {});
   }
 
   private FrameDecoder createDecoder(FrameAdmission admission) {
