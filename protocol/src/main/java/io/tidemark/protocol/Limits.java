@@ -10,6 +10,12 @@ public final class Limits {
   /** The largest record batch: one record of the largest size, with room for its framing. */
   public static final int MAX_BATCH_BYTES = MAX_RECORD_BYTES + (1 << 20);
 
+  /**
+   * The largest stored batch, when decompressed. Release 0.3.0 changed the base timestamp of a partly refused batch,
+   * which could add 9 bytes to each record of at least 9.
+   */
+  public static final int MAX_STORED_BATCH_BYTES = 2 * MAX_BATCH_BYTES + (2 << 20);
+
   /** The most records of one atomic append. */
   public static final int MAX_ATOMIC_RECORDS = 1000;
 

@@ -2,12 +2,15 @@ package io.tidemark.core.condition;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.ReplicaHost;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.core.watermark.LocalFloor;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.KeyHashes;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
@@ -27,7 +30,8 @@ final class KeyLoader {
   private final KeyTable table;
   private final RaftReplica raft;
   private final ReplicaHost host;
-  private final long minOffset;
+  /** Rises above a batch that this node cannot decode. */
+  private long minOffset;
   private long requestedOffset = Long.MAX_VALUE;
   private int nextCapacity = KeyGeneration.MIN_CAPACITY;
   private long decodedBytes;
@@ -98,11 +102,16 @@ final class KeyLoader {
     for (Entry entry : entries) {
       if (entry.header().type() == EntryType.DATA && entry.header().getEndOffset() > nextOffset) {
         ByteBuf batches = DataEntries.retainBatches(entry, nextOffset);
-        while (batches.isReadable() && nextOffset < endOffset && decodedBytes < limitBytes) {
-          addBatch(batches.readSlice(RecordBatches.getSize(batches, batches.readerIndex())), target);
-          host.requestDrain();
+        try {
+          while (batches.isReadable() && nextOffset < endOffset && decodedBytes < limitBytes) {
+            host.requestDrain();
+            if (!tryAddBatch(batches.readSlice(RecordBatches.getSize(batches, batches.readerIndex())), target)) {
+              return;
+            }
+          }
+        } finally {
+          batches.release();
         }
-        batches.release();
       }
     }
     if (nextOffset == endOffset) {
@@ -110,6 +119,20 @@ final class KeyLoader {
       endOffset = target.getStartOffset();
       generation = null;
       nextCapacity = Math.min(2 * nextCapacity, KeyGeneration.MAX_CAPACITY);
+    }
+  }
+
+  /** Returns false if the batch cannot be decoded. Conditions that need its keys are then refused as too old. */
+  private boolean tryAddBatch(ByteBuf batch, KeyGeneration target) {
+    try {
+      addBatch(batch, target);
+      return true;
+    } catch (CodecUnavailableException | MalformedDataException e) {
+      minOffset = Math.max(minOffset, RecordBatches.getEndOffset(batch, 0));
+      generation = null;
+      host.reportEvent(ReplicaEvent.KEY_LOAD_FAILED,
+          "key conditions below offset " + minOffset + " are refused: " + e.getMessage());
+      return false;
     }
   }
 

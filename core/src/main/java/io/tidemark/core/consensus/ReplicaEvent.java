@@ -1,6 +1,6 @@
 package io.tidemark.core.consensus;
 
-/** A change in a replica's role or stored history. */
+/** A change in a replica's role or stored history, or a failure that it survives. */
 public enum ReplicaEvent {
   ACTIVE_BY_FOUNDING,
   ACTIVE_BY_WITNESS,
@@ -17,5 +17,6 @@ public enum ReplicaEvent {
   CHECKPOINT_INSTALLED,
   SEGMENTS_DELETED,
   MEMBERSHIP_APPENDED,
-  JOINT_MEMBERSHIP_APPENDED
+  JOINT_MEMBERSHIP_APPENDED,
+  KEY_LOAD_FAILED
 }

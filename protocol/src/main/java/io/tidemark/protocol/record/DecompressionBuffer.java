@@ -11,7 +11,11 @@ import org.xerial.snappy.SnappyError;
 final class DecompressionBuffer {
   static final int MAX_BYTES = Limits.MAX_BATCH_BYTES - RecordBatches.HEADER_BYTES;
 
+  private static final int MAX_STORED_BYTES = Limits.MAX_STORED_BATCH_BYTES - RecordBatches.HEADER_BYTES;
+
   private final boolean requiresPortable;
+  /** Becomes {@link #MAX_STORED_BYTES} only for a batch that needs it, so that no other batch allocates more. */
+  private int maxBytes = MAX_BYTES;
   private byte[] array = new byte[0];
   private int size;
   private boolean hasEmptyBlock;
@@ -24,7 +28,8 @@ final class DecompressionBuffer {
   /**
    * Returns a view of the decompressed records, which is valid until the next call.
    *
-   * @throws MalformedDataException if {@code input} is invalid or decompresses to more than {@link #MAX_BYTES}
+   * @throws MalformedDataException if {@code input} is invalid, or decompresses to more than {@link #MAX_BYTES} for
+   *         a new batch or {@link #MAX_STORED_BYTES} for a stored one
    */
   ByteBuffer decompress(Compression compression, byte[] input) {
     size = 0;
@@ -34,6 +39,10 @@ final class DecompressionBuffer {
     } catch (LinkageError | SnappyError e) {
       throw new CodecUnavailableException(compression, e);
     } catch (IOException e) {
+      if (!requiresPortable && maxBytes < MAX_STORED_BYTES) {
+        maxBytes = MAX_STORED_BYTES;
+        return decompress(compression, input);
+      }
       throw new MalformedDataException(
           "the " + compression + " data of a record batch cannot be decompressed: " + e.getMessage());
     }
@@ -72,15 +81,15 @@ final class DecompressionBuffer {
 
   /** Makes room for {@code byteCount} more bytes, or for as many as the limit allows. */
   void reserveUpTo(long byteCount) {
-    if (byteCount > getFreeBytes() && array.length < MAX_BYTES) {
-      array = Arrays.copyOf(array, (int) Math.min(MAX_BYTES, Math.max(size + byteCount, 2L * array.length)));
+    if (byteCount > getFreeBytes() && array.length < maxBytes) {
+      array = Arrays.copyOf(array, (int) Math.min(maxBytes, Math.max(size + byteCount, 2L * array.length)));
     }
   }
 
   /** Makes room for {@code byteCount} more bytes. */
   void reserve(long byteCount) throws IOException {
-    if (byteCount < 0 || byteCount > MAX_BYTES - size) {
-      throw new IOException("it exceeds " + MAX_BYTES + " bytes when decompressed; send smaller batches");
+    if (byteCount < 0 || byteCount > maxBytes - size) {
+      throw new IOException("it exceeds " + maxBytes + " bytes when decompressed; send smaller batches");
     }
     reserveUpTo(byteCount);
   }

@@ -13,6 +13,7 @@ public final class RecordBatchBuilder {
   private int recordCount;
   private int offsetCount;
   private long baseTimestamp;
+  private boolean hasBaseTimestamp;
   private long maxTimestamp = Long.MIN_VALUE;
 
   public RecordBatchBuilder(ByteBuf buffer) {
@@ -27,6 +28,12 @@ public final class RecordBatchBuilder {
   /** Returns the size that the setting {@code max-record-bytes} limits: key, value and encoded headers. */
   public static long computeContentBytes(byte @Nullable [] key, byte @Nullable [] value, List<Header> headers) {
     return (key == null ? 0L : key.length) + (value == null ? 0L : value.length) + computeHeaderBytes(headers);
+  }
+
+  /** Replaces the default, which is the timestamp of the first record. Call it before a record is added. */
+  void setBaseTimestamp(long timestampMillis) {
+    baseTimestamp = timestampMillis;
+    hasBaseTimestamp = true;
   }
 
   /** Copies one record into the batch. */
@@ -73,8 +80,8 @@ public final class RecordBatchBuilder {
   }
 
   private void beginRecord(long timestampMillis, long fieldBytes) {
-    if (recordCount == 0) {
-      baseTimestamp = timestampMillis;
+    if (!hasBaseTimestamp) {
+      setBaseTimestamp(timestampMillis);
     }
     maxTimestamp = Math.max(maxTimestamp, timestampMillis);
     long timestampDelta = timestampMillis - baseTimestamp;

@@ -85,10 +85,12 @@ public final class RecordBatches {
 
   /**
    * Writes a batch of the records of {@code batch} whose indexes are not in {@code removedIndexes}; one must remain.
+   * It keeps the base timestamp, so no record grows, and the result is within the limits that {@code batch} is.
    */
   public static ByteBuf copyBatchWithout(ByteBuf batch, BitSet removedIndexes, ByteBuf output) {
     int startIndex = output.writerIndex();
     RecordBatchBuilder builder = new RecordBatchBuilder(output);
+    builder.setBaseTimestamp(batch.getLong(batch.readerIndex() + BASE_TIMESTAMP_INDEX));
     RecordCursor cursor = new RecordCursor(batch.nioBuffer());
     for (int index = 0; cursor.advance(); index++) {
       if (!removedIndexes.get(index)) {

@@ -13,6 +13,8 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
@@ -97,6 +99,32 @@ class CompressionTest {
       assertThatThrownBy(() -> RecordBatches.validateBatch(batch)).isInstanceOf(MalformedDataException.class)
           .hasMessageContaining(DecompressionBuffer.MAX_BYTES + " bytes");
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void readsAStoredBatchOfUpToTwiceTheLimit(Compression compression) {
+    TestRecord largest = new TestRecord(1, null, new byte[Limits.MAX_RECORD_BYTES], List.of());
+
+    RecordCursor cursor = new RecordCursor(buildBatch(List.of(largest, largest), compression).nioBuffer());
+    assertThat(cursor.advance() && cursor.advance()).isTrue();
+    assertThat(cursor.getValueLength()).isEqualTo(Limits.MAX_RECORD_BYTES);
+    RecordCursor oversized = new RecordCursor(buildBatch(List.of(largest, largest, largest), compression).nioBuffer());
+    assertThatThrownBy(oversized::advance).isInstanceOf(MalformedDataException.class);
+  }
+
+  @Test
+  void removingTheFirstRecordEnlargesNoOther() {
+    List<TestRecord> records =
+        new ArrayList<>(Collections.nCopies(100, new TestRecord(1L << 60, null, null, List.of())));
+    records.set(1, new TestRecord(0, null, null, List.of()));
+    ByteBuf batch = TestRecord.buildBatch(records);
+
+    ByteBuf remainder = RecordBatches.copyBatchWithout(batch, BitSet.valueOf(new long[]{1}), Unpooled.buffer());
+
+    assertThat(remainder.readableBytes()).isLessThan(batch.readableBytes());
+    RecordBatches.validateBatch(remainder);
+    assertThat(KafkaCompatibilityTest.readWithKafka(remainder)).isEqualTo(records.subList(1, records.size()));
   }
 
   @ParameterizedTest
