@@ -105,17 +105,46 @@ class ForwardingTest {
   }
 
   @Test
-  void namesEachLeaderDuringAnUpgrade(@TempDir Path directory) throws IOException {
+  void hidesTheTransferOfAPartitionFromAClientWithoutASoftwareName() throws IOException {
+    cluster.getAdmin().createPartitionedLog("events", 2, Map.of("max-bytes", "16MiB"));
+    int leaderId = cluster.findLeader("events:0");
+    try (WireClient client = cluster.connectTo(leaderId)) {
+      long producerId = allocateProducerId(client);
+      CompletableFuture<Void> transfer = CompletableFuture.runAsync(() -> {
+        cluster.getAdmin().transferLeadership("events:0", leaderId % NODE_COUNT + 1);
+        waitUntil(() -> cluster.findLeader("events:0") != leaderId);
+      });
+      int sequence = 0;
+      while (!transfer.isDone()) {
+        long startNanos = System.nanoTime();
+        var response = produceBatch(client, "events", createBatch(producerId, 0, sequence, "a"));
+        if (response.errorCode() == 0) {
+          assertThat(response.baseOffset()).isEqualTo(sequence++);
+        } else {
+          assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("the time before %s", response)
+              .isGreaterThan(Duration.ofSeconds(1));
+        }
+      }
+      transfer.join();
+    }
+  }
+
+  @Test
+  void namesItselfAsTheOnlyBrokerDuringAnUpgrade(@TempDir Path directory) throws IOException {
     try (
         var upgrading =
             new TestCluster(directory, NODE_COUNT, SETTINGS, ClientOptions.builder().build(), FormatVersion.V2);
         WireClient unnamed = upgrading.connectTo(1)) {
       String first = upgrading.createLog(0);
       String second = upgrading.createLog(0);
-      moveLeader(upgrading, first, 1);
+      moveLeader(upgrading, first, 3);
       moveLeader(upgrading, second, 2);
 
-      waitUntil(() -> listLeaderIds(unnamed, first, second).equals(List.of(1, 2)));
+      waitUntil(() -> listLeaderIds(unnamed, first, second).equals(List.of(1, 1)));
+      long producerId = allocateProducerId(unnamed);
+      TestCluster.repeatUntil(() -> produceBatch(unnamed, second, createBatch(producerId, 0, 0, "a")),
+          response -> response.errorCode() == 0);
+      assertThat(Requests.listOffsetsOf(Requests.fetchRecords(unnamed, second, 0))).containsExactly(0L);
     }
   }
 

@@ -305,6 +305,17 @@ class ProduceTest {
   }
 
   @Test
+  void storesTheDeadLettersOfConnectAlsoAfterARefusedOne() {
+    cluster.getAdmin().updateSettings(log, Map.of("max-record-bytes", "1KiB"));
+    client.setClientId("connector-dlq-producer-exporter-0");
+
+    expectError(createBatch(-1, -1, -1, "a"), Errors.NONE, null);
+    expectError(createBatch(-1, -1, -1, "x".repeat(2_000)), Errors.MESSAGE_TOO_LARGE, "");
+    expectError(createBatch(-1, -1, -1, "b"), Errors.NONE, null);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(2);
+  }
+
+  @Test
   void storesTheBatchesOfAcksZeroInOrderAlsoAfterTheClientHasClosed() throws IOException {
     List<String> values = IntStream.range(0, 300).mapToObj(index -> "value-" + index).toList();
     values.forEach(value -> client.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, value))));

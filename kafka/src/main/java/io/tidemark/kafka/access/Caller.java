@@ -72,6 +72,10 @@ public final class Caller {
     return channel;
   }
 
+  public ClientSoftware getSoftware() {
+    return software;
+  }
+
   /** Returns the name under which decision records list this client. */
   public String getActor() {
     return identity.kind() == Identity.Kind.USER ? identity.getActor() : "kafka";
@@ -185,8 +189,7 @@ public final class Caller {
    */
   private Optional<Response.LogLocation> findForwardedLog(LogRequest request) {
     boolean isForwarded = hasSingleBroker() || request instanceof LogRequest.Produce produce
-        && (software == ClientSoftware.UNNAMED || produce.assignedSequence().isPresent()
-            || cluster.hasLeaderWithoutListener(request.logId()));
+        && (produce.assignedSequence().isPresent() || cluster.hasLeaderWithoutListener(request.logId()));
     return isForwarded && cluster.getClusterFormat() >= FormatVersion.V2
         ? Optional.ofNullable(locationsById.get(request.logId()))
         : Optional.empty();
@@ -197,8 +200,7 @@ public final class Caller {
    * several logs, it skips each broker that has answered, and reports success even if a log has moved to that broker.
    */
   public boolean hasSingleBroker() {
-    // Until format 3, that broker might run a release that does not forward.
-    return software == ClientSoftware.UNNAMED && cluster.getClusterFormat() >= FormatVersion.V3;
+    return software == ClientSoftware.UNNAMED && cluster.getClusterFormat() >= FormatVersion.V2;
   }
 
   /** Opens a channel with the node's rights. Close each of its streams. */

@@ -7,7 +7,6 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.transport.MemoryQuota;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -22,10 +21,9 @@ import java.util.function.UnaryOperator;
 /**
  * Stands in for a producer with acks=0, which neither numbers its batches nor sends them again. Under an id and
  * sequences of this connection, the log stores them in order although those that it asks to retry are retried. Used on
- * the connection's loop.
+ * the connection's loop. It also numbers the batches of Connect's dead letter queues.
  */
 final class AcksZeroProducer {
-  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   /** Below the request timeouts of clients, which would otherwise continue on a second connection. */
   private static final long RETRY_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -66,7 +64,7 @@ final class AcksZeroProducer {
     this.producerIds = producerIds;
   }
 
-  /** After a failure the log accepts no later batch of this object, so the connection must close. */
+  /** A failure leaves a gap in the sequences, so the batches that are submitted after it get a new producer id. */
   CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf batch, int recordCount) {
     Session session = sessionsByLogId.computeIfAbsent(location.logId(), _ -> new Session());
     CompletableFuture<Response> result = new CompletableFuture<>();
@@ -90,17 +88,14 @@ final class AcksZeroProducer {
         } else if (failure.code() == ErrorCode.NOT_LEADER) {
           session.possiblyStoredIndexes.add(batchIndex);
         }
-        // A batch counts between its attempts too, so that the node stops reading further ones.
-        MemoryQuota.Reservation reservation = caller.getRequestQuota().tryOverdraw(batch.readableBytes());
-        channel.schedule(RETRY_DELAY_NANOS, () -> {
-          if (reservation != null) {
-            reservation.close();
-          }
-          sendAttempt(location, session, batchIndex, batch, deadlineNanos, result);
-        });
+        new BatchRetrier(caller).scheduleRetry(batch,
+            () -> sendAttempt(location, session, batchIndex, batch, deadlineNanos, result));
       } else {
         session.pendingSequences.remove(batchIndex);
         session.possiblyStoredIndexes.remove(batchIndex);
+        if (response instanceof Failure) {
+          sessionsByLogId.remove(location.logId(), session);
+        }
         result.complete(response);
       }
     });

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 public final class ProduceHandler {
   /** Earlier versions carry message sets. They are advertised only because librdkafka otherwise does not compress. */
   private static final int FIRST_SERVED_VERSION = 3;
+  private static final String DEAD_LETTER_CLIENT_ID_PREFIX = "connector-dlq-producer-";
   public static final String NO_TRANSACTIONS = "Tidemark has no transactions; remove transactional.id";
 
   private record Outcome(KafkaError error, long baseOffset, @Nullable String message) {}
@@ -87,11 +88,19 @@ public final class ProduceHandler {
           : ProducerHeader.readHeader(bytes, bytes.readerIndex());
       CompletableFuture<Response> result = isTransactional
           ? CompletableFuture.completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, NO_TRANSACTIONS))
-          : submitWhenResolved(batch, location -> acks == 0
+          : submitWhenResolved(batch, location -> acks == 0 || isDeadLetter(request, header)
               ? acksZeroProducer.submitBatch(location, bytes, header.recordCount())
               : submitBatch(location, bytes, header));
       return result.thenApply(response -> translateResponse(request, batch.formatKey(), acks, header, response));
     }).thenApply(outcomes -> acks == 0 ? Reply.NONE : createReply(outcomes));
+  }
+
+  /**
+   * Connect writes a dead letter queue without idempotence, and only logs a refusal while the sink's checkpoint passes
+   * the record. Its sinks repeat records after any restart, so the duplicate of a retry is the lesser harm.
+   */
+  private static boolean isDeadLetter(Request request, ProducerHeader header) {
+    return header.producerId() < 0 && request.getClientId().startsWith(DEAD_LETTER_CLIENT_ID_PREFIX);
   }
 
   private CompletableFuture<Response> submitWhenResolved(Partition<ByteBuf> batch,
@@ -190,7 +199,12 @@ public final class ProduceHandler {
     boolean mayHavePredecessor = isEarliestRetry && software.mayBeLibrdkafka();
     var produce =
         new LogRequest.Produce(location.logId(), mayHavePredecessor ? 0 : acknowledgedEndOffset, Optional.empty());
-    return caller.getChannel().submitRequest(produce, bytes).thenApply(response -> {
+    // kafkajs retries all partitions if one fails, and then assigns its records without a key to other partitions.
+    CompletableFuture<Response> result =
+        software == ClientSoftware.UNNAMED && location.partitionCount() > 1 && header.producerId() >= 0
+            ? new BatchRetrier(caller).submitBatch(produce, bytes)
+            : caller.getChannel().submitRequest(produce, bytes);
+    return result.thenApply(response -> {
       if (response instanceof SessionResponse.Appended appended
           && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
         acknowledged.addBatch(location.logId(), header, appended);

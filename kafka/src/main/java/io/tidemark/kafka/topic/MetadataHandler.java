@@ -10,6 +10,7 @@ import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.kafka.wire.ResponseWriter;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
@@ -140,20 +141,24 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
             () -> CompletableFuture.completedFuture(leaderless)));
   }
 
-  /**
-   * Replaces all leaders by one of them; see {@link Caller#hasSingleBroker}. A lagging replica may fail fetches, and a
-   * missing one costs a hop, so the broker with the fewest of those is chosen.
-   */
-  private static List<PartitionState> assignSingleBroker(List<PartitionState> partitions) {
-    int brokerId = partitions.stream().map(PartitionState::leaderId).filter(id -> id >= 0).distinct()
+  /** Replaces all leaders by one broker; see {@link Caller#hasSingleBroker}. */
+  private List<PartitionState> assignSingleBroker(List<PartitionState> partitions) {
+    // Until format 3, another node might run a release that does not forward.
+    int brokerId = cluster.getClusterFormat() < FormatVersion.V3 ? cluster.getConfig().nodeId()
+        : selectSingleBroker(partitions);
+    return partitions.stream().map(partition -> partition.leaderId() < 0 ? partition : partition.withLeader(brokerId))
+        .toList();
+  }
+
+  /** A lagging replica may fail fetches, and a missing one costs a hop, so the leader with the fewest is chosen. */
+  private static int selectSingleBroker(List<PartitionState> partitions) {
+    return partitions.stream().map(PartitionState::leaderId).filter(id -> id >= 0).distinct()
         .min(Comparator
             .<Integer>comparingLong(id -> partitions.stream().filter(partition -> partition.isLagging(id)).count())
             .thenComparingLong(
                 id -> partitions.stream().filter(partition -> !partition.replicaIds().contains(id)).count())
             .thenComparing(Comparator.naturalOrder()))
         .orElse(-1);
-    return partitions.stream().map(partition -> partition.leaderId() < 0 ? partition : partition.withLeader(brokerId))
-        .toList();
   }
 
   private void writeMetadata(ResponseWriter output, List<NodeInfo> nodes, List<ProxyBrokers.Broker> listedProxies,
