@@ -65,7 +65,7 @@ final class TestCluster implements AutoCloseable {
     for (int id = 1; id <= nodeCount; id++) {
       Map<String, String> settings = new HashMap<>(Map.of("cluster-id", "test", "node-id", "" + id, "nodes", nodes,
           "kafka-address", "127.0.0.1:" + (basePort + 2 * id - 1), "data-directory", directory + "/data-" + id,
-          "witness-directory", directory + "/witness", "disk-capacity", "4GiB", "event-loops", "2"));
+          "witness-directory", directory + "/witness", "disk-capacity", "8GiB", "event-loops", "2"));
       settings.putAll(extraSettings);
       configs.put(id, NodeConfig.parse(settings));
       NodeProcess.format(configs.get(id));

@@ -12,6 +12,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogStorage;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RecoveredLog;
+import io.tidemark.core.retention.LogExtent;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.ProducerWindow;
 import io.tidemark.core.state.LeaderEpochIndex;
@@ -22,6 +23,7 @@ import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
@@ -94,6 +96,11 @@ public final class Replica {
   /** Returns the version of the applied state. */
   public LogVersion getVersion() {
     return state.getVersion(raft.getWatermarks().getVisible().getOffset());
+  }
+
+  /** Answers {@link Query.FindStart} from the applied state. */
+  public Response findStart(String consumerName, LogExtent extent) {
+    return state.findStart(consumerName, extent);
   }
 
   /** Returns one page of the applied named sessions. */

@@ -50,6 +50,11 @@ public final class Preconditions {
     return settingsEpoch;
   }
 
+  /** Returns the consumer's entry of {@link Image#rewindEndOffsets}, or 0. */
+  public long getRewindEndOffset(String consumerName) {
+    return rewindEndOffsets.getOrDefault(consumerName, 0L);
+  }
+
   /** Applies the {@link Command.RetentionCommand} of {@code request} to {@code retention}, unless it is stale. */
   public Response applyCommand(RetentionState retention, EntryHeader entry, LogRequest.Control request) {
     RetentionData data = retention.getData();

@@ -307,7 +307,7 @@ public final class RetentionState {
         consumer.map(data::computeReadEpoch).orElse(0L),
         consumer.flatMap(found -> found.getOwnership().restoredEndOffset()),
         consumer.flatMap(ConsumerRecord::findKeptEndOffset), getFirstOffset(),
-        consumer.flatMap(ConsumerRecord::kafkaMetadata));
+        consumer.flatMap(ConsumerRecord::kafkaMetadata), 0);
   }
 
   /** Returns the refusal of another registration of {@code consumerName}, if it is registered. */

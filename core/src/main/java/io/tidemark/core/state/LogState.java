@@ -7,6 +7,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.retention.LogExtent;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.Preconditions;
 import io.tidemark.core.retention.RetentionState;
@@ -17,8 +18,10 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
@@ -80,6 +83,14 @@ public final class LogState implements StateMachine {
   public LogVersion getVersion(long endOffset) {
     return new LogVersion(history.findLeaderEpochId(endOffset), preconditions.getSettingsEpoch(),
         history.findRestoredEndOffset());
+  }
+
+  /** Answers {@link Query.FindStart}. */
+  public Response findStart(String consumerName, LogExtent extent) {
+    Response response = retention.findStart(consumerName, extent);
+    return response instanceof ConsumerResponse.StartPoint start
+        ? start.withRewindEndOffset(preconditions.getRewindEndOffset(consumerName))
+        : response;
   }
 
   public Optional<LogTimes> getTimes() {

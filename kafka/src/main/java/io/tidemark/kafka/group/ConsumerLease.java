@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.KafkaCommit;
+import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.transport.EventLoop;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +39,8 @@ final class ConsumerLease {
   /** For members, the offset of their last commit; for a non-member, the checkpoint that it has found; or -1. */
   private long knownOffset = -1;
   private boolean hasRewound;
+  /** False once the consumer was found to have no pending rewind. Another one would end this lease. */
+  private boolean mayBeSuspended = true;
   private boolean mayHaveNewEpoch;
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
 
@@ -123,13 +126,43 @@ final class ConsumerLease {
 
   /** Moves the checkpoint in either direction, and registers the consumer if it does not exist. */
   CompletableFuture<Response> commitOffset(Caller caller, long offset, String metadata) {
-    if (!isShared) {
-      hasRewound |= offset < knownOffset;
-      knownOffset = offset;
-    }
-    return enqueue(() -> epoch == NOT_OPENED
-        ? Futures.chainResponse(takeEpoch(caller, false), Response.class, _ -> storeOffset(caller, offset, metadata))
-        : storeOffset(caller, offset, metadata));
+    return enqueue(() -> storeOffset(caller, offset, metadata));
+  }
+
+  /** Like {@link #commitOffset}, but refuses an offset that {@code member} may have reached before a rewind. */
+  CompletableFuture<Response> commitForMember(Caller caller, Member member, long offset, String metadata) {
+    hasRewound |= offset < knownOffset;
+    knownOffset = offset;
+    boolean mayBeOutdated = member.mayCommitOldRecords(location.logId(), offset);
+    return enqueue(() -> {
+      CompletableFuture<Response> opened =
+          epoch == NOT_OPENED ? takeEpoch(caller, false) : CompletableFuture.completedFuture(Response.DONE);
+      CompletableFuture<Response> checked = mayBeOutdated && mayBeSuspended
+          ? Futures.chainResponse(opened, Response.class, _ -> checkSuspension(caller, offset))
+          : opened;
+      return Futures.chainResponse(checked, Response.class, _ -> storeOffset(caller, offset, metadata));
+    });
+  }
+
+  private CompletableFuture<Response> checkSuspension(Caller caller, long offset) {
+    return Futures.chainResponse(findStart(caller), ConsumerResponse.StartPoint.class, start -> {
+      // Under another epoch the log fences the commit, which makes the members join again.
+      ConsumerInfo consumer = start.consumer().filter(found -> found.epoch() == epoch).orElse(null);
+      if (consumer == null) {
+        return CompletableFuture.completedFuture(Response.DONE);
+      }
+      mayBeSuspended = consumer.kafkaSuspension().isPresent() && consumer.checkpointOffset() < start.rewindEndOffset();
+      if (!mayBeSuspended || offset <= consumer.checkpointOffset()) {
+        return CompletableFuture.completedFuture(Response.DONE);
+      }
+      Response refusal = Failure.of(ErrorCode.CONDITION_FAILED, "consumer '" + name + "' of log '" + location.name()
+          + "' was rewound, and the member may have read up to offset " + offset + " before that; stop the group's "
+          + "members, then run '" + KafkaSuspension.formatResumeCommand(location.name(), name) + "'");
+      // Automatic commits hide the refusal. A consumer with a shared epoch is listed as awaiting its resumption.
+      return consumer.awaitsResume() ? CompletableFuture.completedFuture(refusal)
+          : commitCommand(caller, new ConsumerCommand.ReopenConsumer(name, epoch, consumer.checkpointOffset(), true))
+              .thenApply(response -> mayHaveNewEpoch ? response : refusal);
+    });
   }
 
   /** Completes with {@link ErrorCode#CONSUMER_FENCED} if the consumer changed other than through this lease. */

@@ -54,6 +54,7 @@ final class Group {
   /** Tells a JoinGroup request whether the leases for which it waited were dropped meanwhile. */
   int resetCount;
   private final EventLoop eventLoop;
+  private final LostMembers lostMembers;
   /** The oldest member leads. */
   private final LinkedHashMap<String, Member> members = new LinkedHashMap<>();
   private State state = State.EMPTY;
@@ -61,7 +62,8 @@ final class Group {
   private String protocol = "";
   private long phaseStartNanos;
 
-  Group(EventLoop eventLoop) {
+  Group(EventLoop eventLoop, LostMembers lostMembers) {
+    this.lostMembers = lostMembers;
     this.eventLoop = eventLoop;
   }
 
@@ -75,6 +77,10 @@ final class Group {
 
   boolean hasMember(String memberId) {
     return members.containsKey(memberId);
+  }
+
+  Member getMember(String memberId) {
+    return Objects.requireNonNull(members.get(memberId));
   }
 
   Stream<Subscriber> listSubscribers() {
@@ -126,6 +132,7 @@ final class Group {
     if (member == null) {
       findInstance(request.instanceId()).ifPresent(replaced -> dropMember(replaced, KafkaError.FENCED_INSTANCE_ID));
       member = new Member(request, caller);
+      lostMembers.recordJoin(member);
       members.put(member.id, member);
     }
     member.request = request;
@@ -239,6 +246,7 @@ final class Group {
 
   private void dropMember(Member member, KafkaError error) {
     members.remove(member.id);
+    lostMembers.recordRemoval(member);
     member.completeJoin(Member.Joined.ofError(error, ""));
     member.completeSync(error);
   }

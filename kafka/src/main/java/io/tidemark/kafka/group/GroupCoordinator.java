@@ -48,6 +48,7 @@ public final class GroupCoordinator {
   private final Refusals refusals;
   private final EventLoop eventLoop;
   private final GroupTable groups;
+  private final LostMembers lostMembers;
   private long retainedBytes;
   private boolean tickScheduled;
 
@@ -55,7 +56,8 @@ public final class GroupCoordinator {
     this.cluster = cluster;
     this.refusals = refusals;
     eventLoop = cluster.getEventLoop();
-    groups = new GroupTable(eventLoop);
+    lostMembers = new LostMembers(eventLoop::getNanoTime);
+    groups = new GroupTable(eventLoop, lostMembers);
   }
 
   /** Returns why {@code groupId} cannot name a consumer, or null. */
@@ -137,8 +139,11 @@ public final class GroupCoordinator {
   }
 
   CompletableFuture<KafkaError> leaveGroup(Caller caller, MemberKey key) {
-    return callMember(caller, key, Function.identity(),
-        group -> CompletableFuture.completedFuture(group.removeMember(key.memberId(), key.instanceId())));
+    return callMember(caller, key, Function.identity(), group -> {
+      KafkaError error = group.removeMember(key.memberId(), key.instanceId());
+      lostMembers.recordLeave(key.groupId(), caller);
+      return CompletableFuture.completedFuture(error);
+    });
   }
 
   CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key,
@@ -197,9 +202,11 @@ public final class GroupCoordinator {
                 ? deferCommit.get()
                 : CompletableFuture.completedFuture(KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
           }
-          return lease.commitOffset(caller, attempt.offset(), metadata).thenApplyAsync(response -> {
+          Member member = group.getMember(key.memberId());
+          return lease.commitForMember(caller, member, attempt.offset(), metadata).thenApplyAsync(response -> {
             KafkaError result = finishCommit.apply(response);
             if (result == KafkaError.NONE) {
+              member.committedOffsetsByLogId.put(location.logId(), attempt.offset());
               observedEpochs.recordEpoch(location, key.groupId(), lease.getEpoch());
             } else if (response instanceof Failure failure && failure.code() == ErrorCode.BELOW_FLOOR
                 && lease.isUnregistered()) {
@@ -215,7 +222,7 @@ public final class GroupCoordinator {
     Function<KafkaError, Group.Description> onError = error -> Group.Description.withoutMembers(error, "");
     return runAsCoordinator(groupId, onError,
         () -> CompletableFuture.completedFuture(groups.listGroups(groupId).isEmpty()
-            ? new Group(eventLoop).describe()
+            ? new Group(eventLoop, lostMembers).describe()
             : groups.listGroups(groupId).stream().filter(group -> maySee(caller, groupId, group)).findFirst()
                 .map(Group::describe).orElseGet(() -> onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED))));
   }
@@ -296,6 +303,9 @@ public final class GroupCoordinator {
     }
     List<ConsumerLease> leases = request.topics().stream().distinct().flatMap(group.leases::streamLeases)
         .filter(ConsumerLease::isUnregistered).toList();
+    if (!leases.isEmpty() && request.topics().stream().flatMap(group.leases::streamLeases).count() == leases.size()) {
+      lostMembers.addNewGroup(request.groupId());
+    }
     return ConcurrentCalls.callEach(leases, lease -> lease.registerGroup(caller).thenApplyAsync(
         response -> resetIfFenced(group, lease, caller.checkLocation(lease.getLocation().name(), response))
             || response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL
@@ -413,8 +423,13 @@ public final class GroupCoordinator {
       }
     }));
     groups.removeUnusedGroups();
+    if (isCoordinator) {
+      lostMembers.removeClosedConnections();
+    } else {
+      lostMembers.clear();
+    }
     retainedBytes = groups.estimateBytes();
-    if (!groups.getGroupIds().isEmpty()) {
+    if (!groups.getGroupIds().isEmpty() || !lostMembers.isEmpty()) {
       scheduleTick();
     }
   }

@@ -16,9 +16,11 @@ import java.util.stream.Stream;
  */
 final class GroupTable {
   private final EventLoop eventLoop;
+  private final LostMembers lostMembers;
   private final Map<String, List<Group>> groupsById = new HashMap<>();
 
-  GroupTable(EventLoop eventLoop) {
+  GroupTable(EventLoop eventLoop, LostMembers lostMembers) {
+    this.lostMembers = lostMembers;
     this.eventLoop = eventLoop;
   }
 
@@ -41,7 +43,7 @@ final class GroupTable {
             .filter(group -> listReadTopics(groupId, group).anyMatch(Set.copyOf(client.topics())::contains))
             .findFirst())
         .or(() -> candidates.stream().filter(group -> sharesRights(groupId, group, client)).findFirst())
-        .orElseGet(() -> new Group(eventLoop));
+        .orElseGet(() -> new Group(eventLoop, lostMembers));
   }
 
   void addGroup(String groupId, Group group) {

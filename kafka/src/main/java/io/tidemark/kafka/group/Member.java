@@ -2,7 +2,11 @@ package io.tidemark.kafka.group;
 
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.KafkaError;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -11,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** A member of a group. Used on the coordinator's loop. */
 final class Member {
   static final byte[] NO_BYTES = {};
+  private static final String KAFKAJS_ASSIGNOR = "RoundRobinAssigner";
+  private static final String SARAMA_ID = "sarama";
 
   /** The answer to JoinGroup. Only the group's leader gets the {@code members}. */
   record Joined(KafkaError error, int generation, String protocol, String leaderId, String memberId,
@@ -31,12 +37,40 @@ final class Member {
   Caller caller;
   byte[] assignment = NO_BYTES;
   long lastContactNanos;
+  /** Whether the application may commit records that it got before this membership; see {@link LostMembers}. */
+  boolean mayHoldOldRecords;
+  /** The last offsets that this member has committed. */
+  final Map<Long, Long> committedOffsetsByLogId = new HashMap<>();
+  /** Those of the previous member on the same connection. */
+  Map<Long, Long> formerOffsetsByLogId = Map.of();
+  /** The logs in which the member has committed less than before, which shows that it has started over. */
+  private final Set<Long> rereadLogIds = new HashSet<>();
   private @Nullable CompletableFuture<Joined> pendingJoin;
   private @Nullable CompletableFuture<Synced> pendingSync;
 
   Member(JoinRequest request, Caller caller) {
     this.request = request;
     this.caller = caller;
+  }
+
+  /**
+   * Returns whether the client may join on a thread of its own while its application processes records, as librdkafka
+   * and aiokafka do. kafka-clients joins within a poll, kafkajs between two batches, and Sarama between two sessions.
+   */
+  boolean joinsInBackground() {
+    return switch (caller.getSoftware()) {
+      case JAVA -> false;
+      case UNNAMED -> !request.protocols().containsKey(KAFKAJS_ASSIGNOR) && !request.clientId().equals(SARAMA_ID);
+      case RECENT_LIBRDKAFKA, OTHER -> true;
+    };
+  }
+
+  /** Returns whether a commit of {@code offset} may cover records that were delivered before this membership. */
+  boolean mayCommitOldRecords(long logId, long offset) {
+    if (offset < formerOffsetsByLogId.getOrDefault(logId, 0L)) {
+      rereadLogIds.add(logId);
+    }
+    return mayHoldOldRecords && !rereadLogIds.contains(logId);
   }
 
   boolean isJoining() {

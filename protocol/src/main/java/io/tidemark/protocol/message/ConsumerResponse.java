@@ -30,17 +30,24 @@ public sealed interface ConsumerResponse extends Response {
    * @param keptEndOffset the same, unless a takeover has also replaced the consumer's reader
    * @param firstOffset the offset at which the log was created
    * @param kafkaMetadata {@link KafkaCommit#metadata}, if a Kafka client has set the checkpoint
+   * @param rewindEndOffset the end of the log at the consumer's last rewind, until its checkpoint reaches that; or 0
    */
   @WireTag(96)
   record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
       EpochUse epochUse, boolean needsRecordedRead, long readEpoch,
       Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset, long firstOffset,
-      Optional<String> kafkaMetadata) implements ConsumerResponse {
+      Optional<String> kafkaMetadata, long rewindEndOffset) implements ConsumerResponse {
     /** Names no kept records. */
     public StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
         EpochUse epochUse, boolean needsRecordedRead, long readEpoch, Optional<Long> restoredEndOffset) {
       this(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
-          Optional.empty(), 0, Optional.empty());
+          Optional.empty(), 0, Optional.empty(), 0);
+    }
+
+    /** Returns this answer with {@code offset} as its {@code rewindEndOffset}. */
+    public StartPoint withRewindEndOffset(long offset) {
+      return new StartPoint(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
+          keptEndOffset, firstOffset, kafkaMetadata, offset);
     }
 
     /** Returns whether the log has deleted any of its records. */

@@ -24,7 +24,9 @@ public record KafkaSuspension(Cause cause, long id) {
   /** Returns the cause and the next step, as a clause. */
   public String formatDescription(String logName, String consumerName) {
     return "consumer '" + consumerName + "' refuses Kafka commits without a generation (readers with assign) since "
-        + (cause == Cause.RESTORE ? "a restore or power loss" : "a rewind") + "; stop such readers, then run '"
+        + (cause == Cause.RESTORE ? "a restore or power loss"
+            : "a rewind, and may refuse those of librdkafka members that ran then")
+        + "; stop such readers, then run '"
         + formatResumeCommand(logName, consumerName) + "'";
   }
 

@@ -189,7 +189,8 @@ public final class RetentionService implements ReplicaService {
       case Query.ExplainRetention explain -> responder.respond(new RetentionResponse.Explanation(
           explain.knowsArchiveHolder() ? explainer.explainRetention()
               : explainer.explainRetention().withoutArchiveHolder()));
-      case Query.FindStart find -> responder.respond(state.findStart(find.consumerName(), replica.getExtent()));
+      case Query.FindStart find ->
+          responder.respond(replica.context().replica().findStart(find.consumerName(), replica.getExtent()));
       case Query.GetLogPolicy _ -> responder.respond(PartitionPolicies.getLogPolicy(state));
       case Query.GetUsage _ -> responder.respond(explainer.describeUsage());
       case Query.ListDecisions list -> decisions.listDecisions(list.fromId(), responder);
