@@ -79,6 +79,22 @@ class MainTest {
   }
 
   @Test
+  void printsNoArchiveCredentialsWhenCheckingConfiguration() throws IOException {
+    Path file = Files.writeString(directory.resolve("node.properties"), """
+        cluster-id=test
+        node-id=1
+        nodes=1@a@127.0.0.1:7400
+        data-directory=data
+        archive-roots=s3://audit
+        archive-access-key-id=example-id
+        archive-secret-access-key=example-secret
+        """);
+
+    assertThat(executeCommand("server", "--check", "--config", file.toString())).isZero();
+    assertThat(standardOutput.toString(UTF_8)).contains("s3://audit").doesNotContain("example-id", "example-secret");
+  }
+
+  @Test
   void reportsAFailureAsOneLineOnStandardError() {
     assertThat(executeCommand("cluster", "status", "--directory", directory.toString())).isEqualTo(1);
 

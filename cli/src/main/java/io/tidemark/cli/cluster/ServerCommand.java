@@ -26,7 +26,7 @@ public final class ServerCommand extends ConfiguredCommand {
     NodeConfig config = loadConfig(insecure);
     if (checkOnly) {
       NodeTls.loadCredentials(config);
-      getOutput().printJson(JsonObject.fromRecord(config));
+      getOutput().printJson(JsonObject.fromRecord(config).put("archive", config.archive().maskCredentials()));
       return;
     }
     try (NodeProcess process = NodeProcess.start(config, new WarmUpTrigger());

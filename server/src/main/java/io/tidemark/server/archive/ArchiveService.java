@@ -105,7 +105,7 @@ public final class ArchiveService implements ReplicaService {
       update.changes().forEach((key, value) -> {
         // This also keeps a URI with credentials out of the log.
         if (key.strip().equalsIgnoreCase("archive-uri") && !value.isBlank()) {
-          replica.context().config().archive().checkUri(ArchiveUris.normalizeUri(value));
+          replica.context().config().archive().checkNewUri(ArchiveUris.normalizeUri(value));
         }
       });
       return false;

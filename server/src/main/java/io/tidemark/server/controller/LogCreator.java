@@ -41,7 +41,7 @@ public final class LogCreator {
 
   CompletableFuture<LogMetadata> createLog(NodeRequest.CreateLog request) {
     LogSettings settings = CreateLogParser.parseSettings(request, context.catalog.getFormatVersion());
-    context.config.archive().checkUri(settings.archiveUri());
+    context.config.archive().checkNewUri(settings.archiveUri());
     if (request.firstOffset().orElse(0L) > 0 && context.catalog.getFormatVersion() < FormatVersion.V3) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "log '" + request.name() + "' cannot start at offset "
           + request.firstOffset().orElseThrow() + " until every node is upgraded");
