@@ -18,6 +18,11 @@ final class Actors {
 
   private Actors() {}
 
+  /** An actor is a user name, which has no space, and possibly a token's id after it. */
+  static String getUserName(String actor) {
+    return actor.split(" ", 2)[0];
+  }
+
   static Message replaceActor(Message message, String actor) {
     int actorIndex = ACTOR_INDEXES.get(message.getClass());
     if (actorIndex < 0) {

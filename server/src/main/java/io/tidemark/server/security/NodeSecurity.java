@@ -161,19 +161,21 @@ public final class NodeSecurity implements ConnectionGate {
    */
   @Override
   public CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission) {
-    return authorize(identity, permission, false);
+    Supplier<Optional<Failure>> check = () -> checkAccess(identity, permission);
+    return recordDenial(identity,
+        needsConfirmation(identity, permission) ? refreshAndCheck(check, check) : confirmDenial(check));
   }
 
-  /** With {@code requiresMajority}, a right that may have been revoked counts only if the metadata log confirms it. */
-  CompletableFuture<Optional<Failure>> authorize(Identity identity, Permission permission, boolean requiresMajority) {
+  /** Like {@link #authorize}, but a revocable right {@code admin} counts only if the metadata log confirms it. */
+  CompletableFuture<Optional<Failure>> authorizeChange(Identity identity, Permission permission) {
+    if (!needsConfirmation(identity, permission)) {
+      return authorize(identity, permission);
+    }
     Supplier<Optional<Failure>> check = () -> checkAccess(identity, permission);
-    CompletableFuture<Optional<Failure>> result = needsConfirmation(identity, permission)
-        ? refreshAndCheck(check, requiresMajority)
-        : confirmDenial(check);
-    return result.thenApply(denial -> {
-      denial.ifPresent(failure -> recordRefusal("request of " + identity.getActor(), failure));
-      return denial;
-    });
+    return recordDenial(identity, refreshAndCheck(check,
+        () -> check.get().or(() -> isAllowedWithoutAdmin(identity, permission)
+            ? Optional.empty()
+            : Optional.of(createUnconfirmedAdminFailure(identity)))));
   }
 
   /** Returns whether {@link #checkAccess} alone must not allow the request, because its effect cannot be undone. */
@@ -222,11 +224,10 @@ public final class NodeSecurity implements ConnectionGate {
     return store.getPolicy().listGrantedUsers();
   }
 
-  /** Returns whether the user may checkpoint some consumers of the log but not all, and is not its admin. */
+  /** Returns whether the user is no admin of the log, and may checkpoint only some of its consumers, or none. */
   boolean isLimitedToOwnConsumers(Identity identity, String logName) {
-    return store.getPolicy().hasGrant(identity.name(), logName, grant -> grant.right() == Right.CHECKPOINT)
-        && checkAccess(identity, new Permission.Either(Permission.ofCheckpoint(logName, Grant.WILDCARD),
-            Permission.of(Right.ADMIN, logName))).isPresent();
+    return checkAccess(identity, new Permission.Either(Permission.ofCheckpoint(logName, Grant.WILDCARD),
+        Permission.of(Right.ADMIN, logName))).isPresent();
   }
 
   /** Returns what a change of rights by {@code identity} depends on; empty if nothing of that can be revoked. */
@@ -239,18 +240,41 @@ public final class NodeSecurity implements ConnectionGate {
     return !identity.tokenId().isEmpty() || !config.security().adminUsers().contains(identity.name());
   }
 
-  private CompletableFuture<Optional<Failure>> confirmDenial(Supplier<Optional<Failure>> check) {
-    return check.get().isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : refreshAndCheck(check, false);
+  private boolean isAllowedWithoutAdmin(Identity identity, Permission permission) {
+    return permission instanceof Permission.Either either
+        ? isAllowedWithoutAdmin(identity, either.first()) || isAllowedWithoutAdmin(identity, either.second())
+        : !Permissions.isAdministrative(permission) && checkAccess(identity, permission).isEmpty();
   }
 
+  private CompletableFuture<Optional<Failure>> recordDenial(Identity identity,
+      CompletableFuture<Optional<Failure>> result) {
+    return result.thenApply(denial -> {
+      denial.ifPresent(failure -> recordRefusal("request of " + identity.getActor(), failure));
+      return denial;
+    });
+  }
+
+  private CompletableFuture<Optional<Failure>> confirmDenial(Supplier<Optional<Failure>> check) {
+    return check.get().isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : refreshAndCheck(check, check);
+  }
+
+  /** {@code unconfirmedCheck} applies instead of {@code check} if the metadata log cannot be read. */
   private CompletableFuture<Optional<Failure>> refreshAndCheck(Supplier<Optional<Failure>> check,
-      boolean requiresMajority) {
+      Supplier<Optional<Failure>> unconfirmedCheck) {
     return refreshStore().thenApply(isConfirmed -> {
-      if (!store.isComplete() || requiresMajority && !isConfirmed) {
+      if (!store.isComplete()) {
         return Optional.of(createUnavailableFailure());
       }
-      return check.get().map(denial -> isConfirmed ? denial : markUnconfirmed(denial));
+      return isConfirmed ? check.get()
+          : unconfirmedCheck.get()
+              .map(denial -> denial.code() == ErrorCode.REPLICA_UNAVAILABLE ? denial : markUnconfirmed(denial));
     });
+  }
+
+  private Failure createUnconfirmedAdminFailure(Identity identity) {
+    return Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+        "node " + config.nodeId() + " cannot confirm the right 'admin' of " + identity.getActor()
+            + " without a majority of the metadata log; retry, or use the certificate of a user in admin-users");
   }
 
   /** Tells the client that a node with newer rights may allow the request. */

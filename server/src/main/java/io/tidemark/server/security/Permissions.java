@@ -111,7 +111,7 @@ public final class Permissions {
   }
 
   /** Returns whether {@code message} asks for a change that needs a majority of the metadata log. */
-  static boolean isCatalogChange(Message message) {
+  private static boolean isCatalogChange(Message message) {
     return message instanceof NodeRequest.CreateLog || message instanceof NodeRequest.DeleteLog
         || message instanceof NodeRequest.SetNodeState || message instanceof NodeRequest.ChangeReplicas;
   }

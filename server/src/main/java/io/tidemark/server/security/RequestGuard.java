@@ -170,7 +170,7 @@ final class RequestGuard implements ConnectionListener {
 
   /** Runs {@code onAllowed}, on any thread, or answers the request. */
   private void authorizeChange(Message request, Permission permission, Responder responder, Runnable onAllowed) {
-    awaitCheck(() -> security.authorize(identity, permission, Permissions.isCatalogChange(request))
+    awaitCheck(() -> security.authorizeChange(identity, permission)
         .thenApply(refusal -> refusal.isPresent() ? refusal.get() : request), responder, _ -> onAllowed.run());
   }
 

@@ -1,5 +1,7 @@
 package io.tidemark.server.security;
 
+import static java.util.function.Predicate.not;
+
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -17,10 +19,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
- * Keeps a user whose grants name only its own consumers from publishing the snapshots that others restore from, and
- * from choosing another publisher's kind for its own consumer.
+ * Keeps a user whose grants name only its own consumers, or none, from publishing the snapshots that others restore
+ * from, and from choosing another publisher's kind for its own consumer.
  */
 record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity identity, String logName) {
   /** {@code isDeclaration} is true for a consumer's option, and false for a publication. */
@@ -82,8 +85,10 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
         continue;
       }
       ownsAllKinds = false;
-      Optional<ConsumerInfo> conflict = declarers.stream()
-          .filter(consumer -> !isOwnConsumer(consumer) && (!use.isDeclaration() || hasPublisher(consumer))).findFirst();
+      // A publisher whose grants are revoked must not lose its kind to a declaration.
+      boolean hasOtherPublisher = listLimitedPublishers(snapshots, kind).anyMatch(not(identity.name()::equals));
+      Optional<ConsumerInfo> conflict = declarers.stream().filter(consumer -> !isOwnConsumer(consumer)
+          && (!use.isDeclaration() || hasOtherPublisher || hasPublisher(consumer))).findFirst();
       if (conflict.isPresent()) {
         return createRefusal(new KindUse(kind, use.isDeclaration()), conflict.get());
       }
@@ -127,15 +132,20 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
   }
 
   /**
-   * A kind belongs to the last limited user who published it, whatever an admin published since. Without one, it is
-   * open to the users whose consumers declare it.
+   * A kind belongs to the last limited user who published it and still has a right on the log, whatever an admin
+   * published since. Without one, it is open to the users whose consumers declare it.
    */
   private boolean isOwnKind(List<SnapshotInfo> snapshots, List<ConsumerInfo> declarers, String kind) {
-    // An actor is a user name, which has no space, and possibly a token's id after it.
+    return listLimitedPublishers(snapshots, kind)
+        .filter(user -> security.checkAccess(Identity.ofUser(user), new Permission.Describe(logName)).isEmpty())
+        .findFirst().map(identity.name()::equals).orElseGet(() -> declarers.stream().anyMatch(this::isOwnConsumer));
+  }
+
+  /** Returns the limited users who published the snapshots of {@code kind}, the latest first. */
+  private Stream<String> listLimitedPublishers(List<SnapshotInfo> snapshots, String kind) {
     return snapshots.reversed().stream().filter(snapshot -> snapshot.kind().equals(kind))
-        .map(snapshot -> snapshot.actor().split(" ", 2)[0])
-        .filter(user -> security.isLimitedToOwnConsumers(Identity.ofUser(user), logName)).findFirst()
-        .map(identity.name()::equals).orElseGet(() -> declarers.stream().anyMatch(this::isOwnConsumer));
+        .map(snapshot -> Actors.getUserName(snapshot.actor()))
+        .filter(user -> security.isLimitedToOwnConsumers(Identity.ofUser(user), logName));
   }
 
   private boolean isOwnConsumer(ConsumerInfo consumer) {

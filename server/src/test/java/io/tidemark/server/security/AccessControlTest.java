@@ -52,6 +52,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -161,6 +162,40 @@ class AccessControlTest {
     search.getSnapshots().publishSnapshot(logName, 0, "index", new byte[2]);
     cluster.admin.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
     payments.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]);
+  }
+
+  @Test
+  void opensNoSnapshotKindByRevocation() throws IOException {
+    String logName = cluster.admin.getAdmin().createLog("revoked-kinds").name();
+    AccessAdmin access = cluster.admin.getAccess();
+    Function<String, List<Grant>> listGrants = team -> List.of(new Grant(team, Right.SNAPSHOT, logName),
+        new Grant(team, Right.CHECKPOINT, logName, team + "-*"));
+    List.of("owner", "other").forEach(team -> listGrants.apply(team).forEach(access::addGrant));
+    TidemarkClient owner = cluster.connectUser("owner");
+    TidemarkClient other = cluster.connectUser("other");
+    owner.getAdmin().registerConsumer(logName, new ConsumerRegistration("owner-1", 0, false, "state", ""));
+    owner.getSnapshots().publishSnapshot(logName, 0, "state", new byte[1]);
+
+    listGrants.apply("owner").forEach(access::removeGrant);
+    assertFailure(ErrorCode.ACCESS_DENIED,
+        () -> other.getAdmin().registerConsumer(logName, new ConsumerRegistration("other-1", 0, false, "state", "")));
+
+    access.removeGrant(listGrants.apply("other").getLast());
+    assertFailure(ErrorCode.ACCESS_DENIED,
+        () -> other.getSnapshots().publishSnapshot(logName, 0, "state", new byte[2]));
+    assertFailure(ErrorCode.ACCESS_DENIED,
+        () -> other.getSnapshots().publishExternalSnapshot(logName, 0, "state", "file:/state", 0, ""));
+  }
+
+  @Test
+  void keepsKindOfPublisherWithoutConsumers() throws IOException {
+    String logName = cluster.admin.getAdmin().createLog("job-kinds").name();
+    addGrant("job", Right.SNAPSHOT, logName);
+    TidemarkClient job = cluster.connectUser("job");
+    job.getSnapshots().publishSnapshot(logName, 0, "state", new byte[1]);
+    cluster.admin.getAdmin().registerConsumer(logName, new ConsumerRegistration("reader", 0, false, "state", ""));
+
+    assertThat(job.getSnapshots().publishSnapshot(logName, 0, "state", new byte[2]).sizeBytes()).isEqualTo(2);
   }
 
   @ParameterizedTest

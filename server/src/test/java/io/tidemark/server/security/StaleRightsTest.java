@@ -90,7 +90,8 @@ class StaleRightsTest implements MetadataPort, Connection {
         .issueNodeCertificate(1, List.of("127.0.0.1"), Duration.ofDays(1));
     config = NodeConfig.parse(Map.of("cluster-id", "test", "node-id", "1", "nodes", "1@a@127.0.0.1:1", "data-directory",
         directory.toString(), "tls-ca-file", files.caFile().toString(), "tls-certificate-file",
-        files.certificateFile().orElseThrow().toString(), "tls-key-file", files.keyFile().orElseThrow().toString()));
+        files.certificateFile().orElseThrow().toString(), "tls-key-file", files.keyFile().orElseThrow().toString(),
+        "admin-users", "operator"));
     network = NettyNetwork.create("stale-rights", 1).withCredentials(NodeTls.loadCredentials(config));
     restartNode();
     commitChange(new AccessChange.AddGrant(GRANT));
@@ -155,12 +156,31 @@ class StaleRightsTest implements MetadataPort, Connection {
     assertFailure(sendRequest(Identity.ofUser("u0"), new ReplicaRequest.DescribeReplica(7)), ErrorCode.ACCESS_DENIED);
   }
 
-  @Test
-  void allowsChangeOfLogButNotOfCatalogWithoutMajority() {
+  @ParameterizedTest
+  @MethodSource("listChanges")
+  void refusesChangeOfRevocableAdminWithoutMajority(Message request) {
     hasMajority = false;
 
-    assertThat(sendRequest(HOLDER, TRIM)).isInstanceOf(LogRequest.Control.class);
-    assertFailure(sendRequest(HOLDER, new NodeRequest.DeleteLog(7, "", 1, 0)), ErrorCode.REPLICA_UNAVAILABLE);
+    assertFailure(sendRequest(HOLDER, request),
+        request instanceof AccessRequest ? ErrorCode.NO_QUORUM : ErrorCode.REPLICA_UNAVAILABLE);
+  }
+
+  @Test
+  void unregistersConsumerWithoutMajorityOnlyByCheckpointGrant() {
+    commitPublisherGrants("red");
+    readCommittedRecords(BARRIER_TIMEOUT);
+    hasMajority = false;
+    Message request = new LogRequest.Control(7, 1, "", new ConsumerCommand.UnregisterConsumer("red"));
+
+    assertThat(sendRequest(Identity.ofUser("red"), request)).isInstanceOf(LogRequest.Control.class);
+    assertFailure(sendRequest(Identity.ofUser("deploy"), request), ErrorCode.REPLICA_UNAVAILABLE);
+  }
+
+  @Test
+  void allowsChangeOfAdminUserWithoutMajority() {
+    hasMajority = false;
+
+    assertThat(sendRequest(Identity.ofUser("operator"), TRIM)).isInstanceOf(LogRequest.Control.class);
   }
 
   @Test
