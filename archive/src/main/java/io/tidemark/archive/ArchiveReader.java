@@ -3,6 +3,7 @@ package io.tidemark.archive;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.protocol.Names;
@@ -107,14 +108,24 @@ public final class ArchiveReader {
 
   /** The result is also empty if the point was removed after a drill, or is in an earlier {@code archive-uri}. */
   Optional<RestorePoint> findRestorePoint(Manifest manifest) {
-    return manifest.descriptor().initialSettings().archiveOrigin().isEmpty()
-        ? Optional.empty()
-        : awaitResult(ArchiveException.recoverMissing(RestorePoint.readPoint(store, manifest.descriptor())));
+    return manifest.descriptor().isRestored()
+        ? awaitResult(ArchiveException.recoverMissing(RestorePoint.readPoint(store, manifest.descriptor())))
+        : Optional.empty();
   }
 
+  /** Returns whether {@code restored} began with all records of {@code source}. */
   boolean isRestoredFromEnd(Manifest restored, Manifest source) {
     return findRestorePoint(restored).filter(point -> point.source().equals(source.keys())
-        && point.checkpoint().tail().getEndOffset() == source.getRange().endOffset()).isPresent();
+        && point.checkpoint().tail().getEndOffset() == source.getRange().endOffset()
+        && inheritsEntries(restored, point.checkpoint().tail())).isPresent();
+  }
+
+  /** Release 0.3.0 could start a restored log empty, which then stored entries of its own at the restored indexes. */
+  private boolean inheritsEntries(Manifest restored, LogTail tail) {
+    return restored.getRange().lastIndex() > tail.getIndex() && restored.getRange().endOffset() >= tail.getEndOffset()
+        && (restored.floorOffset() >= tail.getEndOffset()
+            || !awaitResult(createTree(restored).findPath(range -> range.lastIndex() >= tail.getIndex(), 1)).getLast()
+                .slice().key().startsWith(restored.keys().getEntryDirectory()));
   }
 
   /** Returns the checkpoint before the segment that holds {@code offset}, or else before the last segment. */

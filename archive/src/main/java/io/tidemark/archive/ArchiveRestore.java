@@ -7,6 +7,7 @@ import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -14,17 +15,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A prepared restore. Creating a log with these settings and this first offset completes it, and copies no record.
  *
  * @param lostSnapshots the stored snapshots that the archive lacks, which the restored log omits
+ * @param evictedConsumers the consumers that needed records which a later cut has deleted from the archive
  */
 public record ArchiveRestore(Map<String, String> settings, long firstOffset, long endOffset,
-    List<SnapshotInfo> lostSnapshots) {
-  /** Above every index. */
-  private static final long PIN_ALL_INDEX = 1L << 62;
-
+    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers) {
   /**
    * Stores a {@link RestorePoint} at the last entry of {@code source} that ends at or before {@code toOffset}. Blocks.
    *
@@ -33,20 +33,34 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
   public static ArchiveRestore prepareRestore(ArchiveReader reader, ArchiveKeys source, long toOffset,
       PendingRestore request, long attemptId) {
     ObjectStore store = reader.getStore();
+    long timeMillis = System.currentTimeMillis();
     // The source may still run, and must delete nothing between the read of its manifest and the final pin.
-    String temporaryKey = formatPinKey(source, PIN_ALL_INDEX, attemptId);
+    String temporaryKey = Pins.formatTemporaryKey(source, timeMillis, attemptId);
     ArchiveReader.awaitResult(store.putObject(temporaryKey, List.of(new byte[1])));
     try {
-      return storePoint(reader, reader.findManifest(source).orElseThrow(), toOffset, request, attemptId);
+      ArchiveRestore restore =
+          storePoint(reader, reader.findManifest(source).orElseThrow(), toOffset, request, attemptId, timeMillis);
+      if (ArchiveReader.awaitResult(ArchiveException.recoverMissing(store.readObject(temporaryKey, 0, 1))).isEmpty()) {
+        removeOrigin(reader, restore.settings);
+        throw new ArchiveException(ArchiveException.Kind.UNAVAILABLE, store.getUri(), temporaryKey, "the restore took "
+            + "over " + Units.formatDuration(Pins.TEMPORARY_PIN_TIMEOUT)
+            + ", or this host's clock is behind; repeat it");
+      }
+      return restore;
     } finally {
       ArchiveReader.awaitResult(store.deleteObject(temporaryKey));
     }
   }
 
+  /** Deletes the object that {@code settings} name as their origin. No log may have been created with them. Blocks. */
+  public static void removeOrigin(ArchiveReader reader, Map<String, String> settings) {
+    ArchiveReader.awaitResult(reader.getStore().deleteObject(Objects.requireNonNull(settings.get("archive-origin"))));
+  }
+
   /** Returns the settings that create a partitioned log from the restores of all its partitions, in order. Blocks. */
   public static Map<String, String> combinePartitions(ArchiveReader reader, String logName,
       List<ArchiveRestore> partitions, long attemptId) {
-    String origin = formatPinKey(new ArchiveKeys(logName, "partitions"), 0, attemptId);
+    String origin = Pins.formatKey(new ArchiveKeys(logName, "partitions"), List.of(), attemptId);
     ArchiveReader.awaitResult(RestorePoint.putPartitionKeys(reader.getStore(), origin,
         partitions.stream().map(restore -> Objects.requireNonNull(restore.settings.get("archive-origin"))).toList()));
     Map<String, String> settings = new LinkedHashMap<>(partitions.getFirst().settings);
@@ -55,7 +69,7 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
   }
 
   private static ArchiveRestore storePoint(ArchiveReader reader, Manifest manifest, long toOffset,
-      PendingRestore request, long attemptId) {
+      PendingRestore request, long attemptId, long timeMillis) {
     ObjectStore store = reader.getStore();
     ArchiveKeys source = manifest.keys();
     if (toOffset < manifest.floorOffset()) {
@@ -64,25 +78,47 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     }
     ArchiveReplay replay = new ArchiveReplay(reader, manifest, toOffset);
     LogTail tail = replay.getTail();
-    ArchiveRange limit = new ArchiveRange(0, tail.getIndex(), 0, tail.getEndOffset(), 0, 0);
-    List<ArchiveRef> roots = manifest.roots().stream().filter(root -> root.range().firstIndex() <= tail.getIndex())
-        .map(root -> root.limitTo(limit)).toList();
+    List<ArchiveRef> roots = limitRoots(store, manifest.roots(), tail);
     RetentionState retention = replay.getState().getRetention();
     if (roots.isEmpty() || retention.getFormatVersion() < FormatVersion.V3) {
       throw new IllegalArgumentException("offset " + toOffset + " precedes the first archived state of format 3");
     }
+    // A cut that the archived entries lack has deleted nothing, unless it precedes the archive.
+    boolean precedesCut = tail.getIndex() < manifest.getRange().lastIndex()
+        || retention.getFloor().offset() < manifest.getRange().firstOffset();
+    long floorOffset = precedesCut ? manifest.floorOffset() : 0;
+    if (tail.getEndOffset() < floorOffset) {
+      throw new IllegalArgumentException("the last entry boundary at or before offset " + toOffset + " is "
+          + tail.getEndOffset() + ", below the archive's floor " + floorOffset);
+    }
     List<SnapshotInfo> lostSnapshots = replay.listStoredSnapshots().stream()
         .filter(snapshot -> isMissing(new ArchivedBlob(store, source.formatSnapshotKey(snapshot)))).toList();
-    new PendingRestore(request.actor(), "restored from instance " + source.instance() + " of " + store.getUri()
-        + " at offset " + tail.getEndOffset() + ": " + request.reason()).prepareState(retention, roots, lostSnapshots);
-    String key = formatPinKey(source, tail.getIndex(), attemptId);
+    var restore = new PendingRestore(request.actor(), "restored from instance " + source.instance() + " of "
+        + store.getUri() + " at offset " + tail.getEndOffset() + ": " + request.reason());
+    restore.prepareState(retention, roots, lostSnapshots);
+    List<String> alreadyEvicted = retention.listEvictedConsumerNames();
+    restore.raiseFloor(retention, tail, floorOffset, timeMillis);
+    String key = Pins.formatKey(source, roots, attemptId);
     long firstOffset = manifest.descriptor().firstOffset();
     ArchiveReader.awaitResult(
         new RestorePoint(source, firstOffset, new RaftSnapshot(tail, replay.getState().captureState().get()))
             .putPoint(store, key));
     Map<String, String> settings = retention.getSettings().toMap();
     settings.putAll(Map.of("archive-uri", store.getUri(), "archive-origin", key));
-    return new ArchiveRestore(settings, firstOffset, tail.getEndOffset(), lostSnapshots);
+    return new ArchiveRestore(settings, firstOffset, tail.getEndOffset(), lostSnapshots,
+        retention.listEvictedConsumerNames().stream().filter(name -> !alreadyEvicted.contains(name)).toList());
+  }
+
+  /** Replaces a subtree that extends beyond {@code tail} by its children, so that the pin protects no later object. */
+  private static List<ArchiveRef> limitRoots(ObjectStore store, List<ArchiveRef> roots, LogTail tail) {
+    var limit = new ArchiveRange(0, tail.getIndex(), 0, tail.getEndOffset(), 0, 0);
+    return roots.stream().filter(root -> root.range().firstIndex() <= tail.getIndex()).flatMap(root -> {
+      if (root.level() == 1 || root.range().lastIndex() <= tail.getIndex()) {
+        return Stream.of(root.limitTo(limit));
+      }
+      IndexNode node = IndexNode.CODEC.decode(ArchiveReader.awaitResult(SliceCache.loadSlice(store, root.slice())));
+      return limitRoots(store, node.children(), tail).stream();
+    }).toList();
   }
 
   private static boolean isMissing(ArchivedBlob blob) {
@@ -95,9 +131,5 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       }
       return true;
     }
-  }
-
-  private static String formatPinKey(ArchiveKeys source, long index, long attemptId) {
-    return source.getRestoreDirectory() + ArchiveKeys.formatName(index, 0) + "-" + Long.toHexString(attemptId);
   }
 }

@@ -28,15 +28,16 @@ public final class GarbageCollector {
    *        have written objects here too
    */
   public record Input(ArchiveTree tree, ArchiveState archive, String manifestName, LongPredicate isOwnTerm,
-      LogDescriptor descriptor) {
+      LogDescriptor descriptor, long timeMillis) {
     /** An archive that was set later refers to no other instance. */
     private boolean isRestored() {
-      return archive.epoch() == 0 && !descriptor.initialSettings().archiveOrigin().isEmpty();
+      return archive.epoch() == 0 && descriptor.isRestored();
     }
   }
 
   private final ObjectStore store;
   private final ArchiveKeys keys;
+  private final Pins pins;
   private final AsyncSemaphore deletions = new AsyncSemaphore(MAX_PARALLEL_DELETIONS);
   private volatile long sweptIndex;
 
@@ -45,20 +46,21 @@ public final class GarbageCollector {
     this.store = store;
     this.keys = keys;
     this.sweptIndex = sweptIndex;
+    pins = new Pins(store, keys);
   }
 
   /** A restore that begins after the pins are listed reads a manifest that is at least as new as {@code input}. */
   public CompletableFuture<Void> sweepObjects(Input input) {
-    return store.listNames(keys.getRestoreDirectory(), "", Integer.MAX_VALUE).thenCompose(pins -> {
-      long pinnedIndex = ArchiveKeys.parseNames(pins).stream().mapToLong(ArchiveKeys.Name::first).max().orElse(0);
-      return deleteOrphans(input, pinnedIndex).thenCompose(_ -> deleteExpired(input, keys, pinnedIndex))
-          .thenCompose(_ -> pins.isEmpty() && input.isRestored()
-              ? ArchiveException.recoverMissing(RestorePoint.resolveKey(store, input.descriptor()))
-                  .thenCompose(pointKey -> sweepSources(input, pointKey))
-              : CompletableFuture.completedFuture(null));
-    }).thenCompose(_ -> deleteNames(keys.getManifestDirectory(), 0,
-        name -> name.text().compareTo(input.manifestName()) < 0,
-        name -> CompletableFuture.completedFuture(input.isOwnTerm().test(name.first()))));
+    return pins.listPins(input.timeMillis()).thenCompose(names -> pins.findPinnedIndex(names, input.descriptor())
+        .thenCompose(pinnedIndex -> deleteOrphans(input, pinnedIndex)
+            .thenCompose(_ -> deleteExpired(input, keys, pinnedIndex)))
+        .thenCompose(_ -> names.isEmpty() && input.isRestored()
+            ? ArchiveException.recoverMissing(RestorePoint.resolveKey(store, input.descriptor()))
+                .thenCompose(pointKey -> sweepSources(input, pointKey))
+            : CompletableFuture.completedFuture(null)))
+        .thenCompose(_ -> deleteNames(keys.getManifestDirectory(), 0,
+            name -> name.text().compareTo(input.manifestName()) < 0,
+            name -> CompletableFuture.completedFuture(input.isOwnTerm().test(name.first()))));
   }
 
   /** A commit adds only entries after the archived point, so no later one can refer to an object that ends before. */
@@ -78,9 +80,10 @@ public final class GarbageCollector {
       return CompletableFuture.completedFuture(null);
     }
     ArchiveKeys source = RestorePoint.parseSource(pointKey.get()).orElseThrow();
-    return Retirement.findExclusive(store, source, pointKey.get()).thenCompose(retirement -> retirement.isEmpty()
-        ? CompletableFuture.completedFuture(null)
-        : deleteExpired(input, source, 0).thenCompose(_ -> sweepSources(input, retirement.get().pointKey())));
+    return Retirement.findExclusive(store, source, pointKey.get(), input.timeMillis())
+        .thenCompose(retirement -> retirement.isEmpty()
+            ? CompletableFuture.completedFuture(null)
+            : deleteExpired(input, source, 0).thenCompose(_ -> sweepSources(input, retirement.get().pointKey())));
   }
 
   private CompletableFuture<Void> deleteExpired(Input input, ArchiveKeys instance, long pinnedIndex) {

@@ -3,8 +3,10 @@ package io.tidemark.archive;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.core.state.LogState;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.model.ArchiveRef;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -32,7 +34,18 @@ public record RestorePoint(ArchiveKeys source, long firstOffset, RaftSnapshot ch
   }
 
   public static CompletableFuture<RestorePoint> readPoint(ObjectStore store, LogDescriptor descriptor) {
-    return resolveKey(store, descriptor).thenCompose(key -> SealedObjects.readValue(store, key, CODEC));
+    return resolveKey(store, descriptor).thenCompose(key -> readPoint(store, key));
+  }
+
+  public static CompletableFuture<RestorePoint> readPoint(ObjectStore store, String key) {
+    return SealedObjects.readValue(store, key, CODEC);
+  }
+
+  /** Returns the roots with which the restored log starts. {@code descriptor} is that of any log of its name. */
+  List<ArchiveRef> decodeRoots(LogDescriptor descriptor) {
+    var state = new LogState(descriptor, (_, _) -> {});
+    state.restoreState(checkpoint.state());
+    return state.getRetention().findArchive().orElseThrow().roots();
   }
 
   static CompletableFuture<Void> putPartitionKeys(ObjectStore store, String origin, List<String> keys) {

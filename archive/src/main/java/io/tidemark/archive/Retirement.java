@@ -45,13 +45,14 @@ public record Retirement(Optional<String> pointKey) {
    * has no other restore, and no manifest, which would show that it still runs.
    */
   static CompletableFuture<Optional<Retirement>> findExclusive(ObjectStore store, ArchiveKeys source,
-      String ownPointKey) {
+      String ownPointKey, long timeMillis) {
     return store.listNames(source.getManifestDirectory(), "", 1)
         .thenCompose(manifests -> manifests.isEmpty()
-            ? store.listNames(source.getRestoreDirectory(), "", 2)
-            : CompletableFuture.completedFuture(List.<String>of()))
-        .thenCompose(pins -> pins.size() == 1 && ownPointKey.equals(source.getRestoreDirectory() + pins.getFirst())
-            ? ArchiveException.recoverMissing(SealedObjects.readValue(store, source.getRetirementKey(), CODEC))
-            : CompletableFuture.completedFuture(Optional.empty()));
+            ? new Pins(store, source).listPins(timeMillis)
+            : CompletableFuture.completedFuture(List.<ArchiveKeys.Name>of()))
+        .thenCompose(
+            pins -> pins.size() == 1 && ownPointKey.equals(source.getRestoreDirectory() + pins.getFirst().text())
+                ? ArchiveException.recoverMissing(SealedObjects.readValue(store, source.getRetirementKey(), CODEC))
+                : CompletableFuture.completedFuture(Optional.empty()));
   }
 }

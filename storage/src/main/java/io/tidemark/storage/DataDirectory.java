@@ -201,6 +201,12 @@ public final class DataDirectory implements Closeable {
     return context.fileSystem().exists(getReplicaDirectory(logId).path());
   }
 
+  /** Returns whether the log was created with a voter on this node, and this directory has never had that replica. */
+  public boolean isNewFounder(LogDescriptor descriptor) throws IOException {
+    return descriptor.membership().isFounder(nodeId)
+        && history.isNew(LogDescriptor.getCreationVersion(descriptor.logId())) && !containsReplica(descriptor.logId());
+  }
+
   /**
    * Atomically and durably creates a replica with an empty log.
    *
@@ -222,16 +228,16 @@ public final class DataDirectory implements Closeable {
 
   /**
    * Recovers a replica. One that has no readable hard state or no usable checkpoint durably gets {@link HardState#LOST}
-   * and keeps whatever log is intact. So does a missing one, unless the log was created with a voter on this node
-   * and this directory is known never to have had it.
+   * and keeps whatever log is intact. So does a missing one, unless {@link #isNewFounder} and the log starts
+   * empty; the founder of a restored log needs {@link #createReplica}.
    */
   public ReplicaStore openReplica(LogDescriptor descriptor, Executor eventLoop, StorageListener listener)
       throws IOException {
     ReplicaDirectory replica = getReplicaDirectory(descriptor.logId());
     long creationVersion = LogDescriptor.getCreationVersion(descriptor.logId());
     if (!context.fileSystem().exists(replica.path())) {
-      boolean isFounder = descriptor.membership().isFounder(nodeId) && history.isNew(creationVersion);
-      replica.createFiles(descriptor, isFounder ? HardState.FOUNDING : HardState.LOST);
+      replica.createFiles(descriptor,
+          isNewFounder(descriptor) && !descriptor.isRestored() ? HardState.FOUNDING : HardState.LOST);
     }
     history.recordOpening(creationVersion);
     long logId = descriptor.logId();

@@ -14,6 +14,8 @@ import io.tidemark.cli.command.Formats;
 import io.tidemark.client.AccessAdmin;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
@@ -40,6 +42,8 @@ import picocli.CommandLine.Parameters;
 /** {@code tidemark log restore} and {@code tidemark cluster restore}. */
 public final class RestoreCommands {
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Set<ErrorCode> REFUSAL_CODES = Set.of(ErrorCode.INVALID_ARGUMENT, ErrorCode.LOG_EXISTS,
+      ErrorCode.DISK_FULL, ErrorCode.LIMIT_EXCEEDED, ErrorCode.ACCESS_DENIED, ErrorCode.UNSUPPORTED_VERSION);
 
   private RestoreCommands() {}
 
@@ -71,21 +75,45 @@ public final class RestoreCommands {
       if (partitionCount > 0 && toOffset != Long.MAX_VALUE) {
         throw createUsageError("--to does not apply to a partitioned log");
       }
-      long attemptId = RANDOM.nextLong();
-      List<ArchiveRestore> restores = manifests.stream().map(manifest -> ArchiveRestore.prepareRestore(reader,
-          manifest.keys(), toOffset, new PendingRestore(actor, reason), attemptId)).toList();
-      long firstOffset = restores.getFirst().firstOffset();
-      if (partitionCount == 0) {
-        restores.getFirst().settings().forEach(changes::putIfAbsent);
-        client.getAdmin().createLog(logName, changes, firstOffset);
-      } else {
-        ArchiveRestore.combinePartitions(reader, logName, restores, attemptId).forEach(changes::putIfAbsent);
-        client.getAdmin().createPartitionedLog(logName, partitionCount, changes, Optional.of(firstOffset));
-      }
+      List<ArchiveRestore> restores = createLog(client, reader, manifests, toOffset, new PendingRestore(actor, reason),
+          changes);
       for (int index = 0; index < restores.size(); index++) {
         printRestore(manifests.get(index).keys(), restores.get(index));
       }
       return manifests.getFirst().access().grants();
+    }
+
+    /** Removes its pins if the log was certainly not created, since they would stop deletions for good. */
+    private static List<ArchiveRestore> createLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
+        long toOffset, PendingRestore request, Map<String, String> settings) {
+      LogDescriptor descriptor = manifests.getFirst().descriptor();
+      String logName = Partitions.getLogName(descriptor.name());
+      long attemptId = RANDOM.nextLong();
+      List<ArchiveRestore> restores = new ArrayList<>();
+      boolean isRequested = false;
+      try {
+        manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), toOffset,
+            request, attemptId)));
+        (descriptor.partitionCount() == 0
+            ? restores.getFirst().settings()
+            : ArchiveRestore.combinePartitions(reader, logName, restores, attemptId)).forEach(settings::putIfAbsent);
+        isRequested = true;
+        if (descriptor.partitionCount() == 0) {
+          client.getAdmin().createLog(logName, settings, descriptor.firstOffset());
+        } else {
+          client.getAdmin().createPartitionedLog(logName, descriptor.partitionCount(), settings,
+              Optional.of(descriptor.firstOffset()));
+        }
+        return restores;
+      } catch (RuntimeException e) {
+        if (!isRequested || e instanceof TidemarkException failure && REFUSAL_CODES.contains(failure.getCode())) {
+          restores.forEach(restore -> ArchiveRestore.removeOrigin(reader, restore.settings()));
+          if (isRequested) {
+            ArchiveRestore.removeOrigin(reader, settings);
+          }
+        }
+        throw e;
+      }
     }
 
     /** Returns the manifest of an unpartitioned log, or those of all partitions, whose log ids are consecutive. */
@@ -106,10 +134,14 @@ public final class RestoreCommands {
     private void printRestore(ArchiveKeys source, ArchiveRestore restore) {
       getOutput().printResult(
           Results.createLogResult(source.logName()).put("restored", true).put("instance", source.instance())
-              .put("end_offset", restore.endOffset()).put("lost_snapshots", restore.lostSnapshots()),
+              .put("end_offset", restore.endOffset()).put("lost_snapshots", restore.lostSnapshots())
+              .put("evicted_consumers", restore.evictedConsumers()),
           "Restored log " + source.logName() + " up to offset " + restore.endOffset() + "." + restore.lostSnapshots()
               .stream().map(lost -> "\nThe archive lacks " + Formats.describeSnapshot(lost) + ".")
-              .collect(Collectors.joining()));
+              .collect(Collectors.joining())
+              + restore.evictedConsumers().stream()
+                  .map(name -> "\nEvicted consumer " + name + ", whose records a later cut has deleted.")
+                  .collect(Collectors.joining()));
       getOutput().flush();
     }
 

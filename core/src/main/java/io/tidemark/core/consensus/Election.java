@@ -325,6 +325,9 @@ final class Election {
       phase = Phase.IDLE;
       return;
     }
+    if (config.isRestored() && log.getTail().getIndex() == 0) {
+      return;
+    }
     if (!preVoteTally.isWon() || findWonTally().isPresent()
         || (!preVoteTally.hasActiveQuorum() && !voterTimelines.permitsElection(log.getMembership()))) {
       return;

@@ -49,6 +49,11 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
     return logId % ID_STRIDE;
   }
 
+  /** Returns whether the log starts from a restore point in its archive, and not empty. */
+  public boolean isRestored() {
+    return !initialSettings.archiveOrigin().isEmpty();
+  }
+
   /** Returns whether this is a partition other than partition 0. */
   public boolean isLaterPartition() {
     return partitionCount > 1 && Partitions.findIndex(name).orElse(0) > 0;

@@ -61,11 +61,36 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
     return Response.DONE;
   }
 
+  /**
+   * Raises the floor over records that the archive no longer has, whatever holds it, and evicts each consumer that
+   * needs them. Only a restore can have a floor below that of its archive.
+   */
+  void skipDeletedRecords(long newOffset, String actor, String reason) {
+    long previousOffset = data.floorOffset;
+    if (newOffset <= previousOffset) {
+      return;
+    }
+    ConsumerCommands consumers = new ConsumerCommands(data, entry, actor);
+    data.listHolders().stream().filter(consumer -> needsRecordsBelow(consumer, newOffset))
+        .forEach(consumer -> consumers.recordEviction(consumer, reason));
+    setFloor(newOffset, actor, reason, new LeaderCommand.TrimSummary(previousOffset, newOffset, 0, Map.of()));
+  }
+
+  private boolean needsRecordsBelow(ConsumerRecord consumer, long offset) {
+    return consumer.getCheckpointOffset() < offset || !consumer.snapshotKind().isEmpty()
+        && data.snapshots.findNewest(consumer.snapshotKind()).filter(newest -> newest.offset() >= offset).isEmpty();
+  }
+
   private void moveFloor(long newOffset, String actor, String reason, LeaderCommand.TrimSummary summary) {
     long previousOffset = data.floorOffset;
     long safeLimit = Math.min(entry.firstOffset(), data.computeSafeLimit(_ -> false));
     checkInvariant(newOffset > previousOffset && newOffset <= safeLimit,
         "floor %s must rise and stay at or below the safe limit %s", newOffset, safeLimit);
+    setFloor(newOffset, actor, reason, summary);
+  }
+
+  private void setFloor(long newOffset, String actor, String reason, LeaderCommand.TrimSummary summary) {
+    long previousOffset = data.floorOffset;
     data.floorOffset = newOffset;
     if (data.hasPositionPolicy()) {
       data.snapshots.addSnapshot(new SnapshotInfo(entry.index(), SnapshotInfo.Form.POSITION,

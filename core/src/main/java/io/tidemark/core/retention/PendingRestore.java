@@ -1,6 +1,8 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -19,6 +21,30 @@ public record PendingRestore(String actor, String reason) {
     data.extraUploadBytes = 0;
     data.canGrow = false;
     data.deleted = false;
+  }
+
+  /**
+   * Raises the floor of the state that {@link #prepareState} has made to {@code floorOffset}, the archive's.
+   *
+   * @param tail the end of the restored entries
+   * @throws IllegalArgumentException if no restored snapshot covers {@code floorOffset}
+   */
+  public void raiseFloor(RetentionState state, LogTail tail, long floorOffset, long timeMillis) {
+    RetentionData data = state.getData();
+    if (floorOffset <= data.floorOffset) {
+      return;
+    }
+    long term = tail.position().term();
+    var entry = new EntryHeader(EntryType.TERM_START, false, tail.getIndex() + 1, term, term, tail.getEndOffset(), 0,
+        tail.bytePosition(), timeMillis, 0);
+    new FloorCommands(data, entry).skipDeletedRecords(floorOffset, actor,
+        "the log was restored to offset " + tail.getEndOffset() + ", and its archive was later cut at " + floorOffset);
+    data.invalidateCaches();
+    if (data.listLimits().stream().anyMatch(limit -> limit.isSnapshot() && !limit.exists())) {
+      throw new IllegalArgumentException("at offset " + tail.getEndOffset() + ", log '" + data.getLogName()
+          + "' had no snapshot that covers the records below its archive's floor " + floorOffset
+          + "; restore it to a later offset");
+    }
   }
 
   /** Applies the first entry of a term, and returns whether it is the first of a restored log. */

@@ -203,7 +203,8 @@ abstract class ReplicaFixture {
 
   private List<String> startRun(RecordingStorage.Image disk, boolean isFounding) {
     var config = new ConsensusConfig(LOG_ID, 1, initialMembership, ++nonce,
-        new Timeouts(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, Duration.ofSeconds(3)), tailCacheBytes, MAX_UNFLUSHED_BYTES);
+        new Timeouts(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, Duration.ofSeconds(3)), tailCacheBytes, MAX_UNFLUSHED_BYTES,
+        false);
     storage = new RecordingStorage(disk, host::recordEffect);
     raft = new RaftReplica(config, host, storage, disk.recoverLog(), host, new EmptyStateMachine(), isFounding);
     return drainReplica();

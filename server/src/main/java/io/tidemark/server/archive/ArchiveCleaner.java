@@ -95,7 +95,7 @@ final class ArchiveCleaner {
       collector = collector != null ? collector : new GarbageCollector(tree.store(), archive.getKeys(), startIndex);
       return collector
           .sweepObjects(new GarbageCollector.Input(tree, archive.findState().orElseThrow(), manifestName, isOwnTerm,
-              replica.context().descriptor()));
+              replica.context().descriptor(), replica.context().replica().getTimeMillis()));
     }, _ -> sweeping = false, failure -> {
       sweeping = false;
       unsweptManifestName = Objects.requireNonNullElse(unsweptManifestName, manifestName);

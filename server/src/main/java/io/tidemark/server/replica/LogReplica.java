@@ -373,7 +373,7 @@ public final class LogReplica {
   }
 
   /** A founder of a restored log waits for its archive, since it must not vote with an empty log. */
-  private void foundFromArchive() {
+  private void foundFromArchive(FoundingProof permission) {
     filesInUse = false;
     if (stopping) {
       stopped.complete(null);
@@ -381,10 +381,10 @@ public final class LogReplica {
     }
     InitialCheckpoints.loadCheckpoint(descriptor, services.archives()).whenCompleteAsync((initial, error) -> {
       if (error == null) {
-        openStore(FoundingProof.BY_PROCESS, Optional.of(initial));
+        openStore(permission, Optional.of(initial));
       } else {
         reportFailure("cannot restore it: " + ArchiveException.unwrapCause(error).getMessage());
-        eventLoop.schedule(REOPEN_DELAY_NANOS, this::foundFromArchive);
+        eventLoop.schedule(REOPEN_DELAY_NANOS, () -> foundFromArchive(permission));
       }
     }, eventLoop);
   }
@@ -406,11 +406,12 @@ public final class LogReplica {
         boolean neverRan = bootNonce.checkNeverRan(descriptor.logId(), durabilityMarkerStore);
         boolean founding = permission == FoundingProof.BY_PROCESS
             || (permission == FoundingProof.BY_BOOT && neverRan && !dataDirectory.containsReplica(descriptor.logId()));
-        if (founding && initial.isEmpty()) {
-          eventLoop.execute(this::foundFromArchive);
+        boolean createsReplica = founding || (descriptor.isRestored() && dataDirectory.isNewFounder(descriptor));
+        if (createsReplica && initial.isEmpty()) {
+          eventLoop.execute(() -> foundFromArchive(founding ? FoundingProof.BY_PROCESS : FoundingProof.NONE));
           return;
         }
-        if (founding) {
+        if (createsReplica) {
           dataDirectory.createReplica(descriptor, HardState.FOUNDING, initial.orElseThrow());
         }
         ReplicaStore store = dataDirectory.openReplica(descriptor, events, events);

@@ -86,7 +86,8 @@ final class ReplicaIncarnation implements ReplicaHost {
     timeouts = config.getTimeouts();
     LogDescriptor descriptor = setup.descriptor();
     ConsensusConfig consensusConfig = new ConsensusConfig(descriptor.logId(), config.nodeId(), descriptor.membership(),
-        setup.loop().random().nextLong() | 1, timeouts, config.tailCacheBytes(), config.maxUnflushedBytes());
+        setup.loop().random().nextLong() | 1, timeouts, config.tailCacheBytes(), config.maxUnflushedBytes(),
+        descriptor.isRestored());
     failureDetector = new ReplicaFailureDetector(descriptor.logId(), setup.services(), eventLoop, this::executeAndDrain,
         this::onPeersChanged);
     campaignPermit = setup.loop().getCampaignLimiter().createPermit(this::requestDrain);

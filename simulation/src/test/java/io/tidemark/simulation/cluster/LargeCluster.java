@@ -134,6 +134,10 @@ final class LargeCluster {
     }
   }
 
+  SimulatedObjectStore getObjectStore() {
+    return world.objectStore();
+  }
+
   SimulatedNetwork getNetwork() {
     return world.network();
   }

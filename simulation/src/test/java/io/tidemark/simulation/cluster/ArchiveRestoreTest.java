@@ -1,0 +1,165 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.RestorePoint;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.model.Decision;
+import io.tidemark.storage.io.FileOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Logs that are created from a restore point. */
+class ArchiveRestoreTest extends ArchiveScenario {
+  @Test
+  void foundersStartFromTheRestorePointAfterAPowerLoss() {
+    startWithLog(3);
+    appendAndArchive("a", 2);
+    startRestoreWithoutStore();
+
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+    rebootAllHosts();
+
+    assertThat(readFromFloor()).containsExactly("a0", "a1");
+    assertThat(appendValue(log, "b")).isEqualTo(2);
+  }
+
+  @Test
+  void trustedEmptyDisksElectNoLeaderOfARestoredLog() {
+    startWithLog(3);
+    appendAndArchive("a", 2);
+    awaitResult(deleteLog(log));
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+    cluster.runFor(Duration.ofSeconds(1));
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.losePower();
+      deleteReplicaFiles(node);
+    }
+    rebootAllHosts();
+
+    trustDisks(log, List.of(1, 2, 3));
+    cluster.runFor(TIMEOUT);
+
+    assertThat(findState()).isEmpty();
+  }
+
+  /** With 20 uploads, offset 5 is under an index node whose name has a later index. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void originalKeepsTheObjectsOfARestoreToAnOffset(boolean hasPinOfFormat3) {
+    startWithLog(1);
+    appendAndArchive("a", 20);
+    // The restore then ends within an object.
+    appendValue(log, "b0");
+    appendValue(log, "b1");
+    appendAndArchive("c", 1);
+    List<ArchiveRestore> restores = List.of(prepareRestore(5), prepareRestore(21));
+    if (hasPinOfFormat3) {
+      restores = restores.stream().map(this::renamePinToFormat3).toList();
+    }
+    appendAndArchive("d", 3);
+    String laterKey = listKeys("/entries/").getLast();
+    appendAndArchive("e", 3);
+
+    trimAndSweep(29);
+
+    assertThat(listKeys("/entries/")).doesNotContain(laterKey);
+    for (ArchiveRestore restore : restores) {
+      awaitResult(deleteLog(log));
+      log = awaitResult(startRestoredLog(restore));
+      rebootAllHosts();
+      assertThat(readFromFloor()).hasSize((int) restore.endOffset());
+    }
+  }
+
+  @Test
+  void restoreToAnOffsetTakesTheFloorOfTheArchiveAndEvictsTheConsumersBelowIt() {
+    startWithLog(1);
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+    appendAndArchive("a", 8);
+    commitCommand(log, new ConsumerCommand.UnregisterConsumer("audit"));
+    trimAndSweep(4);
+    awaitResult(deleteLog(log));
+
+    ArchiveRestore restore = prepareRestore(6);
+    log = awaitResult(startRestoredLog(restore));
+    rebootAllHosts();
+
+    assertThat(restore.evictedConsumers()).containsExactly("audit");
+    assertThat(readFromFloor()).containsExactly("a4", "a5");
+    assertThat(findState().orElseThrow().getDecisions().listRecent()).extracting(Decision::type)
+        .containsSubsequence(Decision.Type.EVICTION, Decision.Type.FLOOR_ADVANCE);
+    appendAndArchive("b", 1);
+  }
+
+  @Test
+  void restoreToAnOffsetIsRefusedIfNoSnapshotOfThatTimeCoversTheFloor() {
+    startWithLog(1);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "required")));
+    appendAndArchive("a", 8);
+    commitCommand(log, new SnapshotCommand.PublishExternalSnapshot(4, "ledger", "file:/snapshots/4", 1, ""));
+    trimAndSweep(4);
+
+    assertThatThrownBy(() -> prepareRestore(6)).hasMessageContainingAll("offset 6", "floor 4");
+    assertThat(listKeys("/restores/")).isEmpty();
+  }
+
+  @Test
+  void temporaryPinOfAKilledRestoreExpires() {
+    startWithLog(1);
+    appendAndArchive("a", 4);
+    String firstKey = listKeys("/entries/").getFirst();
+    long timeSeconds = cluster.getNode(1).findReplica(log.logId()).orElseThrow().getTimeMillis() / 1000;
+    cluster.getObjectStore().getObjects().put(createReader().selectManifest(LOG_NAME, "").keys().getRestoreDirectory()
+        + ArchiveKeys.formatName(1L << 62, timeSeconds) + "-1", new byte[1]);
+    trimAndSweep(3);
+    assertThat(listKeys("/entries/")).contains(firstKey);
+
+    cluster.getNode(1).shiftWallClock(Duration.ofMinutes(11));
+    appendAndArchive("b", 1);
+    appendAndArchive("c", 1);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThat(listKeys("/entries/")).doesNotContain(firstKey);
+  }
+
+  /** Replaces the log by a restored one, whose replicas cannot read their restore point. */
+  private void startRestoreWithoutStore() {
+    awaitResult(deleteLog(log));
+    ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
+    cluster.getObjectStore().refuseRequests((_, _) -> true);
+    var _ = startRestoredLog(restore);
+    cluster.runFor(Duration.ofSeconds(30));
+    log = resolveLog(LOG_NAME);
+  }
+
+  private void deleteReplicaFiles(SimulatedNode node) {
+    try {
+      FileOperations.deleteAtomically(node.getFileSystem(), node.getReplicaPath(log.logId()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Gives the pin the name that release 0.3.0 chose: the index of the last restored entry. */
+  private ArchiveRestore renamePinToFormat3(ArchiveRestore restore) {
+    String key = restore.settings().get("archive-origin");
+    RestorePoint point = RestorePoint.readPoint(cluster.getObjectStore().getDirectView(), key).join();
+    String oldKey =
+        point.source().getRestoreDirectory() + ArchiveKeys.formatName(point.checkpoint().tail().getIndex(), 0) + "-1";
+    cluster.getObjectStore().getObjects().put(oldKey, cluster.getObjectStore().getObjects().remove(key));
+    restore.settings().put("archive-origin", oldKey);
+    return restore;
+  }
+}
