@@ -5,12 +5,14 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Reads the entries under an index's {@code roots}. Thread-safe; futures complete on any thread. */
@@ -36,6 +38,31 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
       long lastIndex = path.getLast().range().lastIndex();
       return findBlock(selects.and(range -> range.lastIndex() > lastIndex));
     });
+  }
+
+  /**
+   * Returns the first result of {@code searchEntry} in the blocks that {@code selects} accepts. The times of a block
+   * that a restore has shortened are only upper bounds, so an accepted block may have no result.
+   */
+  public <T> CompletableFuture<Optional<T>> searchBlocks(Predicate<ArchiveRange> selects,
+      Function<Entry, Optional<T>> searchEntry) {
+    return findBlock(selects).thenCompose(block -> block.isEmpty()
+        ? CompletableFuture.completedFuture(Optional.<T>empty())
+        : readBlock(block.get()).thenCompose(entries -> {
+          Optional<T> found = entries.stream().flatMap(entry -> searchEntry.apply(entry).stream()).findFirst();
+          long lastIndex = block.get().range().lastIndex();
+          return found.isPresent()
+              ? CompletableFuture.completedFuture(found)
+              : searchBlocks(range -> range.lastIndex() > lastIndex && selects.test(range), searchEntry);
+        }));
+  }
+
+  /** Returns the checkpoint before the segment that holds the archived {@code offset}. */
+  public CompletableFuture<RaftSnapshot> readCheckpointBefore(long offset) {
+    return readObjectNode(range -> range.endOffset() > offset)
+        .thenCompose(node -> readObjectNode(range -> range.lastIndex() > node.checkpointIndex()))
+        .thenCompose(node -> SliceCache.loadSlice(store, node.checkpoint().orElseThrow()))
+        .thenApply(RaftSnapshot.CODEC::decode);
   }
 
   /** Fails if the store is another one, or an older copy: it must hold the last root, or without roots its marker. */

@@ -11,15 +11,15 @@ import java.util.function.Supplier;
  * point or another bucket behind the same URI lacks it.
  */
 public record IdentifiedStore(ObjectStore store, long storeId) implements ObjectStore {
-  /** No log can have this name. */
-  static final String MARKER_DIRECTORY = "@stores";
+  /** Returns the ids of the markers in {@code store}. Logs that begin to use it at the same time may create several. */
+  public static CompletableFuture<List<Long>> listIds(ObjectStore store) {
+    return store.listNames(MARKER_DIRECTORY + "/", "", Integer.MAX_VALUE)
+        .thenApply(names -> ArchiveKeys.parseNames(names).stream().map(ArchiveKeys.Name::first).toList());
+  }
 
-  /** Returns the id of a marker in {@code store}. If it has none, one is created with the positive {@code newId}. */
-  public static CompletableFuture<Long> findOrCreateId(ObjectStore store, long newId) {
-    return store.listNames(MARKER_DIRECTORY + "/", "", Integer.MAX_VALUE).thenApply(ArchiveKeys::parseNames)
-        .thenCompose(names -> names.isEmpty()
-            ? store.putObject(formatMarkerKey(newId), List.of(new byte[1])).thenApply(_ -> newId)
-            : CompletableFuture.completedFuture(names.getFirst().first()));
+  /** Stores the marker of the positive {@code storeId}. */
+  public static CompletableFuture<Void> createMarker(ObjectStore store, long storeId) {
+    return store.putObject(formatMarkerKey(storeId), List.of(new byte[1]));
   }
 
   /** Fails unless the store holds the marker. */
@@ -41,7 +41,7 @@ public record IdentifiedStore(ObjectStore store, long storeId) implements Object
   /** The final read fails if the store was replaced for the duration of the write, and has returned since. */
   @Override
   public CompletableFuture<Void> putObject(String key, List<byte[]> parts) {
-    return store.putObject(key, parts).thenCompose(_ -> checkMarker()).thenCompose(_ -> store.readObject(key, 0, 1))
+    return callBetweenChecks(() -> store.putObject(key, parts)).thenCompose(_ -> store.readObject(key, 0, 1))
         .thenAccept(_ -> {});
   }
 

@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.NotDirectoryException;
@@ -37,7 +38,8 @@ final class DirectoryObjectStore extends PooledObjectStore {
     return submitWrite(key, () -> {
       Path file = root.resolve(key);
       Path directory = Objects.requireNonNull(file.getParent());
-      createDirectories(directory);
+      // A renamed or unmounted root must stay absent, so that it can return. Only a marker creates it.
+      createDirectories(directory, key.startsWith(MARKER_DIRECTORY + "/") ? root.getRoot() : root);
       Path temporary = directory.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
       try {
         writeFile(temporary, parts);
@@ -109,12 +111,16 @@ final class DirectoryObjectStore extends PooledObjectStore {
     }
   }
 
-  /** Synchronized, so that no thread uses a directory before its creator has flushed the parent. */
-  private static synchronized void createDirectories(Path directory) throws IOException {
+  /** Creates the missing directories below {@code base}. None is used before its creator has flushed the parent. */
+  private static synchronized void createDirectories(Path directory, Path base) throws IOException {
     Path parent = directory.getParent();
-    if (parent != null && !Files.isDirectory(directory)) {
-      createDirectories(parent);
-      Files.createDirectories(directory);
+    if (parent != null && !directory.equals(base) && !Files.isDirectory(directory)) {
+      createDirectories(parent, base);
+      try {
+        Files.createDirectory(directory);
+      } catch (FileAlreadyExistsException _) {
+        // Another node has created it.
+      }
       flushDirectory(parent);
     }
   }

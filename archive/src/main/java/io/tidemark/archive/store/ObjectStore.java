@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
  * fails with {@link ArchiveException}. A write that has failed may still take effect at any later time.
  */
 public interface ObjectStore {
+  /** Holds the objects that identify the store. No log can have this name. */
+  String MARKER_DIRECTORY = "@stores";
+
   /** Returns the URI to which keys are relative. */
   String getUri();
 

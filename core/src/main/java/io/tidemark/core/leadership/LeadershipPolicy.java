@@ -115,7 +115,7 @@ public record LeadershipPolicy(long logId, long minBackoffNanos) {
       case OPERATOR -> isRequested;
       case SHUTDOWN -> isCurrent;
       case DRAINED -> isServing;
-      case BALANCING -> isServing && isRequested && !candidate.hasFlag(Candidate.Flag.DEGRADED);
+      case BALANCING, STORE_UNREACHABLE -> isServing && isRequested && !candidate.hasFlag(Candidate.Flag.DEGRADED);
       case SLOW_LINKS -> isServing && candidate.hasFlag(Candidate.Flag.FASTER);
       case STARVED -> isServing && candidate.hasFlag(Candidate.Flag.UNSTARVED)
           && !candidate.hasFlag(Candidate.Flag.DEGRADED);
@@ -133,7 +133,7 @@ public record LeadershipPolicy(long logId, long minBackoffNanos) {
       case OPERATOR -> true;
       case SHUTDOWN -> isIdle;
       case REMOVED -> isIdle && input.nanosSinceFailure() > durationNanos;
-      case BALANCING, DRAINED, DISK_STALLED, NO_PROGRESS -> isPastBackoff;
+      case BALANCING, DRAINED, DISK_STALLED, NO_PROGRESS, STORE_UNREACHABLE -> isPastBackoff;
       case UNREACHABLE -> isPastBackoff && durationNanos >= MIN_UNREACHABLE_NANOS;
       case SLOW_LINKS -> isPastBackoff && durationNanos >= computeBackoffNanos(2 + 2 * input.slowLeaderTransferCount());
       // A backlog grows by the second, and these probes are not disturbed by the log's own traffic.

@@ -21,7 +21,9 @@ public enum LeadershipReason {
   /** Commits are slow, and probes show that the leader waits for processors while another voter does not. */
   STARVED("this node waits for processors much longer than its successor"),
   /** Clients reach only followers, and the log takes no records. */
-  UNREACHABLE("clients reach the successor but not this node");
+  UNREACHABLE("clients reach the successor but not this node"),
+  /** A majority of the voters reads the store of the log's archive, and the leader does not. */
+  STORE_UNREACHABLE("the successor reaches the archive's store, but this node does not");
 
   private final String description;
 

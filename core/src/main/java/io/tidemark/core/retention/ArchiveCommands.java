@@ -40,7 +40,7 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
 
   Response identifyStore(LeaderCommand.IdentifyArchiveStore command) {
     ArchiveState archive = requireEpoch(command.epoch());
-    long storeId = archive.storeId() == 0 ? command.storeId() : archive.storeId();
+    long storeId = archive.isStoreRevisable(data.formatVersion) ? command.storeId() : archive.storeId();
     data.archive = Optional.of(archive.withStoreId(storeId, entry.index()));
     return Response.DONE;
   }

@@ -1,6 +1,7 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.watermark.ArchivedPoint;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
 import java.util.List;
@@ -34,6 +35,11 @@ public record ArchiveState(long epoch, ArchivedPoint archived, List<ArchiveRef> 
     ArchiveRange last = roots.getLast().range();
     return new ArchiveState(0, new ArchivedPoint(last.lastIndex(), last.endOffset()), roots, last.endOffset(),
         floorOffset, new ArchivedPoint(0, floorOffset), List.of(), 0, "", 0, 0, false);
+  }
+
+  /** Returns whether a log of {@code formatVersion} accepts another {@code storeId}. */
+  public boolean isStoreRevisable(int formatVersion) {
+    return storeId == 0 || roots.isEmpty() && formatVersion >= FormatVersion.V4;
   }
 
   ArchiveState withProgress(long newLocalFloorOffset, String newProblem, long entryIndex) {

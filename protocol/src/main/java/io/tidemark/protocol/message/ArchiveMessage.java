@@ -27,4 +27,21 @@ public final class ArchiveMessage {
   /** The objects that hold the entries, in order. */
   @WireTag(229)
   public record Uploaded(List<ArchiveRef> objects) implements Response {}
+
+  /**
+   * Asks a voter which store it finds at {@code uri}. Needs format 4. Answered with {@link StoreMarkers}.
+   *
+   * @param storeId the marker to read, or 0 to list them all
+   * @param creates whether the voter creates a marker in a store that has none
+   */
+  @WireTag(230)
+  public record ReadStoreMarkers(long logId, String uri, long storeId, boolean creates) implements LogRequest {}
+
+  /**
+   * The ids of the markers that a voter has read.
+   *
+   * @param knownStoreId the store to which a log of that node has archived under the same URI, or 0
+   */
+  @WireTag(231)
+  public record StoreMarkers(List<Long> storeIds, long knownStoreId) implements Response {}
 }

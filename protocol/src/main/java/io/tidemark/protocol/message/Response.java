@@ -19,7 +19,7 @@ public sealed interface Response extends Message
     permits Failure, AccessList, SessionResponse, ReadResponse, ConsumerResponse, SnapshotResponse, RetentionResponse,
     StatusResponse, Response.Done, Response.ClusterDescription, Response.LogLocation, Response.LogList,
     Response.SessionDeleted, Response.Offsets, Response.Settings, Response.Eviction, Response.Trimmed,
-    Response.NodeList, Response.MoveList, ArchiveMessage.Uploaded {
+    Response.NodeList, Response.MoveList, ArchiveMessage.Uploaded, ArchiveMessage.StoreMarkers {
   Done DONE = new Done();
 
   @WireTag(101)

@@ -115,6 +115,12 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
       Consumer<Failure> onFailure) {
     long storeId = findState().filter(_ -> uri.equals(replica.getState().getSettings().archiveUri()))
         .map(ArchiveState::storeId).orElse(0L);
+    runOnStore(uri, storeId, operation, onSuccess, onFailure);
+  }
+
+  /** Unless {@code storeId} is 0, the operation gets an {@link IdentifiedStore}. */
+  <T> void runOnStore(String uri, long storeId, Function<ObjectStore, CompletableFuture<T>> operation,
+      Consumer<T> onSuccess, Consumer<Failure> onFailure) {
     CompletableFuture.completedFuture(uri).thenApply(resources::openStore)
         .thenCompose(store -> operation.apply(storeId == 0 ? store : new IdentifiedStore(store, storeId)))
         .whenComplete((result, error) -> replica.context().guardedExecutor().execute(

@@ -2,7 +2,6 @@ package io.tidemark.server.archive;
 
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchivedAccess;
-import io.tidemark.archive.IdentifiedStore;
 import io.tidemark.archive.IndexExtension;
 import io.tidemark.archive.Manifest;
 import io.tidemark.core.consensus.Leader;
@@ -43,7 +42,6 @@ final class ArchiveCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCoordinator.class);
   private static final int MAX_ENTRY_TASK_COUNT = 16;
   private static final int MAX_ACTIVE_BLOB_COUNT = 4;
-  private static final long MAX_STORE_ID = 1L << 62;
 
   /** Failures are recorded in the log once no commit has succeeded for this long. */
   private static final long PROBLEM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -55,6 +53,7 @@ final class ArchiveCoordinator {
   private final long epoch;
   private final UploadDispatcher dispatcher;
   private final ArchiveCleaner cleaner;
+  private final StoreProbe storeProbe;
   private final Deque<UploadDispatcher.Task> entryTasks = new ArrayDeque<>();
   private final Map<String, UploadDispatcher.Task> blobTasks = new TreeMap<>();
   private long plannedIndex;
@@ -66,6 +65,10 @@ final class ArchiveCoordinator {
   private long deletionIndex = Long.MAX_VALUE;
   private long intervalStartNanos;
   private long manifestCount;
+
+  /** Whether a majority of the voters has read the store's marker during this leadership. */
+  private boolean storeConfirmed;
+  private boolean probingAfterFailure;
   private boolean committing;
   private int commitFailureCount;
   private long commitRetryNanos;
@@ -84,6 +87,7 @@ final class ArchiveCoordinator {
     epoch = state.epoch();
     dispatcher = new UploadDispatcher(archive, leader, this::isCurrent, this::continueUploads, this::recordFailure);
     cleaner = new ArchiveCleaner(archive, this::isCurrent);
+    storeProbe = new StoreProbe(archive, leader, this::isCurrent);
     plannedIndex = state.roots().isEmpty()
         ? replica.getExtent().findSegmentStart(state.archived().offset()).getIndex()
         : state.archived().index();
@@ -108,7 +112,7 @@ final class ArchiveCoordinator {
   }
 
   OptionalLong getDeadlineNanos() {
-    if (!entryTasks.isEmpty() || !isStoreIdentified() || replica.getState().isDeleted()
+    if (!entryTasks.isEmpty() || !storeConfirmed || replica.getState().isDeleted()
         || replica.getRaft().getSegments().getLastStart().getIndex() > plannedIndex) {
       return OptionalLong.of(replica.getNanoTime());
     }
@@ -123,9 +127,9 @@ final class ArchiveCoordinator {
       return;
     }
     boolean canCommit = !committing && replica.getNanoTime() - commitRetryNanos >= 0;
-    if (!isStoreIdentified()) {
+    if (!storeConfirmed) {
       if (canCommit) {
-        identifyStore();
+        confirmStore();
       }
       return;
     }
@@ -142,23 +146,32 @@ final class ArchiveCoordinator {
     cleaner.runDueWork();
   }
 
-  private boolean isStoreIdentified() {
-    return archive.findState().orElseThrow().storeId() != 0;
+  /** The log can change to another store for as long as nothing is archived. */
+  private void confirmStore() {
+    ArchiveState state = archive.findState().orElseThrow();
+    boolean isRevisable = state.isStoreRevisable(replica.context().nodeDirectory().getClusterFormat());
+    Runnable onConfirmed = () -> {
+      committing = false;
+      storeConfirmed = true;
+      continueUploads();
+    };
+    committing = true;
+    storeProbe.findStore(isRevisable ? 0 : state.storeId(), storeId -> {
+      if (storeId == state.storeId()) {
+        onConfirmed.run();
+      } else {
+        proposeCommit(new LeaderCommand.IdentifyArchiveStore(epoch, storeId), onConfirmed);
+      }
+    }, this::failCommit);
   }
 
-  /** The store must be the one that this node's other logs use, and hold what the log was restored from. */
-  private void identifyStore() {
-    OptionalLong knownId = archive.resources().findStoreId(replica.getState().getSettings().archiveUri());
-    long newId = archive.random().nextLong(1, MAX_STORE_ID);
-    committing = true;
-    archive.runOnTree(tree -> tree.checkStore()
-        .thenCompose(_ -> knownId.isPresent()
-            ? new IdentifiedStore(tree.store(), knownId.getAsLong()).checkMarker().thenApply(_ -> knownId.getAsLong())
-            : IdentifiedStore.findOrCreateId(tree.store(), newId)),
-        storeId -> proposeCommit(new LeaderCommand.IdentifyArchiveStore(epoch, storeId), () -> {
-          committing = false;
-          continueUploads();
-        }), this::failCommit);
+  /** The probe moves the leadership if this node is the reason why uploads fail. */
+  private void probeAfterFailure() {
+    if (storeConfirmed && !probingAfterFailure) {
+      probingAfterFailure = true;
+      Runnable onEnd = () -> replica.scheduleTask(PROBLEM_DELAY_NANOS, () -> probingAfterFailure = false);
+      storeProbe.findStore(archive.findState().orElseThrow().storeId(), _ -> onEnd.run(), _ -> onEnd.run());
+    }
   }
 
   /** Grants are not entries of this log, so a change causes an upload of the last commit's own entry. */
@@ -307,7 +320,11 @@ final class ArchiveCoordinator {
   private void recordFailure(String problem) {
     long nowNanos = replica.getNanoTime();
     firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(nowNanos));
-    if (!problemReported && nowNanos - firstFailureNanos.getAsLong() >= PROBLEM_DELAY_NANOS && isCurrent()) {
+    if (nowNanos - firstFailureNanos.getAsLong() < PROBLEM_DELAY_NANOS || !isCurrent()) {
+      return;
+    }
+    probeAfterFailure();
+    if (!problemReported) {
       problemReported = true;
       LOGGER.warn("log {}: uploads to the archive fail, and are retried: {}", replica.context().descriptor().name(),
           problem);

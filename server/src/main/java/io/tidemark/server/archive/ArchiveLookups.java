@@ -1,9 +1,12 @@
 package io.tidemark.server.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.tidemark.archive.ArchiveTree;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.state.DataEntries;
+import io.tidemark.core.state.LogTimes;
+import io.tidemark.core.state.TimestampIndex;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
@@ -13,7 +16,6 @@ import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaAccess;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -25,6 +27,14 @@ import java.util.function.Predicate;
  * node per level and one block, and nothing if no archived record matches.
  */
 public record ArchiveLookups(ArchiveAccess archive) {
+  /** The first archived offset, and whether earlier records were cut before the archive began. */
+  private record ArchiveStart(long offset, boolean followsCut) {}
+
+  /** Tells whether a record before the archive matches, given the archive's first match. Runs on any thread. */
+  private interface EarlierMatchCheck {
+    CompletableFuture<Boolean> hasEarlierMatch(ArchiveTree tree, long offset);
+  }
+
   /** Responds with the first offset that was appended at or after {@code timeMillis}. */
   public void findOffset(long timeMillis, Responder responder, Runnable searchLocally) {
     LogTail storedStart = archive.replica().getRaft().getSegments().getFirstStart();
@@ -32,20 +42,50 @@ public record ArchiveLookups(ArchiveAccess archive) {
       searchLocally.run();
       return;
     }
+    ArchiveStart archiveStart = getArchiveStart();
     searchArchive(range -> range.maxTimeMillis() >= timeMillis,
         entry -> Optional.of(new ReadResponse.TimestampFound(entry.header().firstOffset(), entry.header().timeMillis()))
             .filter(found -> found.timestamp() >= timeMillis),
+        (_, offset) -> CompletableFuture.completedFuture(archiveStart.followsCut() && offset == archiveStart.offset()),
         found -> new ReadResponse.OffsetFound(found.offset()), responder, searchLocally);
   }
 
   /** Responds with the first record whose timestamp is at least {@code minTimestamp}. */
   public void findRecord(long minTimestamp, Responder responder, Runnable searchLocally) {
     searchArchive(range -> minTimestamp >= 0 && range.maxTimestamp() >= minTimestamp,
-        entry -> searchRecords(entry, minTimestamp), found -> found, responder, searchLocally);
+        entry -> searchRecords(entry, minTimestamp), createEarlierTimestampCheck(minTimestamp), found -> found,
+        responder,
+        searchLocally);
+  }
+
+  /**
+   * The running maximum in a checkpoint covers the records that were cut before the archive began. Those of formats 1
+   * and 2 are taken to match if their append time does, or if the record after them does.
+   */
+  private EarlierMatchCheck createEarlierTimestampCheck(long minTimestamp) {
+    ArchiveStart start = getArchiveStart();
+    if (!start.followsCut()) {
+      return (_, _) -> CompletableFuture.completedFuture(false);
+    }
+    TimestampIndex index = archive.replica().context().replica().getTimes().orElseThrow().timestamps();
+    long unknownEndOffset = Math.min(index.getFirstOffset(), start.offset());
+    boolean hasUnknown = unknownEndOffset > archive.replica().getState().getFirstOffset();
+    boolean matchesAppendTime = index.getFirstOffset() <= start.offset() && minTimestamp <= index.getFirstTimeMillis();
+    return (tree, offset) -> hasUnknown && (matchesAppendTime || offset == unknownEndOffset)
+        ? CompletableFuture.completedFuture(true)
+        : tree.readCheckpointBefore(offset).thenApply(checkpoint -> LogTimes.decodeCheckpoint(checkpoint)
+            .filter(times -> times.timestamps().getMaxTimestamp() >= minTimestamp).isPresent());
+  }
+
+  private ArchiveStart getArchiveStart() {
+    long logFirstOffset = archive.replica().getState().getFirstOffset();
+    long offset = archive.findState().flatMap(state -> state.roots().stream().findFirst())
+        .map(root -> root.range().firstOffset()).orElse(logFirstOffset);
+    return new ArchiveStart(offset, offset > logFirstOffset);
   }
 
   private void searchArchive(Predicate<ArchiveRange> matches,
-      Function<Entry, Optional<ReadResponse.TimestampFound>> searchEntry,
+      Function<Entry, Optional<ReadResponse.TimestampFound>> searchEntry, EarlierMatchCheck earlierMatchCheck,
       Function<ReadResponse.TimestampFound, Response> createResponse, Responder responder, Runnable searchLocally) {
     ReplicaAccess replica = archive.replica();
     LogTail storedStart = replica.getRaft().getSegments().getFirstStart();
@@ -54,27 +94,25 @@ public record ArchiveLookups(ArchiveAccess archive) {
       searchLocally.run();
       return;
     }
-    // Set if a deleted subtree matches, which is then not read.
+    // Set if a deleted subtree matches, which is then not read, or a record that precedes the archive.
     AtomicBoolean matchesBelowFloor = new AtomicBoolean();
-    boolean isCut = floorOffset > replica.getState().getFirstOffset();
-    long firstArchivedOffset = archive.findState().orElseThrow().roots().stream()
-        .mapToLong(root -> root.range().firstOffset()).findFirst().orElse(floorOffset);
     Predicate<ArchiveRange> selects = matches.and(range -> {
       boolean isDeleted = range.endOffset() <= floorOffset;
       matchesBelowFloor.compareAndSet(false, isDeleted && range.firstOffset() < floorOffset);
       return !isDeleted && !matchesBelowFloor.get() && range.firstIndex() <= storedStart.getIndex();
     });
-    archive.runOnTree(tree -> tree.findBlock(selects)
-        .thenCompose(block -> block.map(tree::readBlock).orElseGet(() -> CompletableFuture.completedFuture(List.of())))
-        .thenApply(entries -> entries.stream().flatMap(entry -> searchEntry.apply(entry).stream()).findFirst()),
+    archive.runOnTree(tree -> tree.searchBlocks(selects, searchEntry).thenCompose(found -> found.isEmpty()
+        ? CompletableFuture.completedFuture(found)
+        : earlierMatchCheck.hasEarlierMatch(tree, found.get().offset()).thenApply(hasEarlierMatch -> {
+          matchesBelowFloor.compareAndSet(false, hasEarlierMatch);
+          return found;
+        })),
         found -> {
           if (found.isEmpty() && !matchesBelowFloor.get()) {
             searchLocally.run();
             return;
           }
-          // Records that were cut before the archive began may match as well as its first one.
-          long offset = found.map(ReadResponse.TimestampFound::offset)
-              .filter(first -> !isCut || first > firstArchivedOffset).orElse(floorOffset - 1);
+          long offset = matchesBelowFloor.get() ? floorOffset - 1 : found.orElseThrow().offset();
           Optional<Failure> failure = replica.getState().checkRead(offset, "");
           responder.respond(failure.isPresent() ? failure.get() : createResponse.apply(found.orElseThrow()));
         }, responder::respond);

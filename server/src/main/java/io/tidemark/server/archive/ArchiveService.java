@@ -43,6 +43,7 @@ public final class ArchiveService implements ReplicaService {
           uploader.uploadBlob(upload, responder);
       case ArchiveMessage.UploadBlob upload -> responder
           .respond(replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, "it has no verified blob " + upload.name()));
+      case ArchiveMessage.ReadStoreMarkers read -> StoreProbe.readMarkers(archive, read, responder::respond);
       case LogRequest.Control control when control.command() instanceof PolicyCommand.UpdateSettings update -> {
         return refuseUnlistedUri(update, responder);
       }
@@ -55,7 +56,7 @@ public final class ArchiveService implements ReplicaService {
 
   @Override
   public void onActivity() {
-    publishStoreId(archive.findState().map(ArchiveState::storeId).orElse(0L));
+    publishStoreId(archive.findState().filter(state -> !state.roots().isEmpty()).map(ArchiveState::storeId).orElse(0L));
     if (coordinator != null && !coordinator.isCurrent()) {
       coordinator = null;
     }

@@ -22,6 +22,7 @@ final class ReplicaHandlers {
     table.addHandler(ReplicaRequest.ChangeMembership.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ArchiveMessage.UploadEntries.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ArchiveMessage.UploadBlob.class, ReplicaHandlers::submitToReplica);
+    table.addHandler(ArchiveMessage.ReadStoreMarkers.class, ReplicaHandlers::submitToReplica);
   }
 
   /** The handler for any request that a {@link ReplicaService} answers. */

@@ -42,7 +42,7 @@ public final class ArchiveResources {
     return stores.apply(uri);
   }
 
-  /** Records the store that a replica of this node uses. {@code storeId} is 0 if it has none. */
+  /** Records the store to which a replica of this node has archived. {@code storeId} is 0 if it has none. */
   public void setStoreId(long logId, String uri, long storeId) {
     knownStoresByLogId.compute(logId, (_, _) -> storeId == 0 ? null : new KnownStore(uri, storeId));
   }

@@ -219,7 +219,7 @@ public final class SimulatedNode implements NodeDisk {
         random.createChild(),
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
         WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion,
-        resourceLimits, markerStore, _ -> world.objectStore().connectProcess(started),
+        resourceLimits, markerStore, _ -> world.objectStore().connectProcess(started, config.nodeId()),
         loop -> Optional.of(new SimulatedAsyncWriter(storage.writeExecutor(), loop)));
     runTask(() -> {
       try {

@@ -32,6 +32,7 @@ public final class SimulatedObjectStore {
 
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final NavigableMap<String, byte[]> replacementObjects = new TreeMap<>();
+  private final NavigableMap<String, byte[]> unmountedObjects = new TreeMap<>();
   private final Map<Operation, Long> requestCounts = new EnumMap<>(Operation.class);
   private final Scheduler scheduler;
   private final SeededRandom random;
@@ -42,20 +43,21 @@ public final class SimulatedObjectStore {
   private long deletionCount;
   private BiPredicate<Operation, String> startsReplacement = (_, _) -> false;
   private int replacedRequestCount;
+  private List<Integer> unmountedNodeIds = List.of();
 
   public SimulatedObjectStore(Scheduler scheduler, long seed) {
     this.scheduler = scheduler;
     random = new SeededRandom(seed);
   }
 
-  /** Returns the store as {@code process} sees it. */
-  public ObjectStore connectProcess(SimulatedProcess process) {
-    return new Connection(process);
+  /** Returns the store as {@code process} of the node {@code nodeId} sees it. */
+  public ObjectStore connectProcess(SimulatedProcess process, int nodeId) {
+    return new Connection(process, nodeId);
   }
 
   /** Returns a view without delays and faults. */
   public ObjectStore getDirectView() {
-    return new Connection(null);
+    return new Connection(null, 0);
   }
 
   /** Returns the content, which a test may change. */
@@ -93,10 +95,21 @@ public final class SimulatedObjectStore {
     replacedRequestCount = requestCount;
   }
 
+  /** These nodes reach another, initially empty store, as if they shared a host that lacks the mount. */
+  public void setUnmountedNodes(List<Integer> nodeIds) {
+    unmountedNodeIds = nodeIds;
+  }
+
+  public NavigableMap<String, byte[]> getUnmountedObjects() {
+    return unmountedObjects;
+  }
+
   private final class Connection implements ObjectStore {
     private final @Nullable SimulatedProcess process;
+    private final int nodeId;
 
-    Connection(@Nullable SimulatedProcess process) {
+    Connection(@Nullable SimulatedProcess process, int nodeId) {
+      this.nodeId = nodeId;
       this.process = process;
     }
 
@@ -141,6 +154,9 @@ public final class SimulatedObjectStore {
     }
 
     private NavigableMap<String, byte[]> selectObjects(Operation operation, String key) {
+      if (unmountedNodeIds.contains(nodeId)) {
+        return unmountedObjects;
+      }
       if (process == null || replacedRequestCount == 0 || !startsReplacement.test(operation, key)) {
         return objects;
       }

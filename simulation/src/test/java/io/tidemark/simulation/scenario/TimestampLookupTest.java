@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +62,22 @@ class TimestampLookupTest extends TimeLookupScenario {
     upgradeAllNodes();
 
     assertThat(getStatus(nodeA).firstStoredOffset()).isPositive();
+    assertAllLookups();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100})
+  void archiveThatBeginsAfterACutChangesNoAnswer(int leadMillis) {
+    upgradeAllNodes();
+    long baseMillis = getTimeMillis() + Duration.ofDays(1).toMillis();
+    appendRecords(1, baseMillis + leadMillis, 1);
+    appendRecords(19, baseMillis, 1);
+    trimTo(6);
+
+    updateSettings(
+        Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval", "200ms", "retain-bytes", "32KiB"));
+    runUntil("the deletion of archived segments", () -> getStatus(nodeE).firstStoredOffset() > 12);
+
     assertAllLookups();
   }
 
