@@ -13,4 +13,4 @@ maximum from the archived checkpoint before its match. That also ends a false `B
 
 **Cost.** One checkpoint is read per such lookup.
 
-**Tests.** `ArchiveTest.lookupByTimePassesABlockWhoseMatchesARestoreHasDiscarded` and `TimestampLookupTest.archiveThatBeginsAfterACutChangesNoAnswer`, each with a mutant.
+**Tests.** `ArchiveSearchTest` and `TimestampLookupTest.archiveThatBeginsAfterACutChangesNoAnswer`, each with a mutant.

@@ -6,10 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
-import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.Manifest;
-import io.tidemark.archive.SliceCache;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.protocol.ErrorCode;
@@ -24,8 +22,6 @@ import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.SnapshotCommand;
-import io.tidemark.protocol.model.ArchiveRange;
-import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -34,7 +30,6 @@ import io.tidemark.simulation.runtime.SimulatedObjectStore.Operation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -376,28 +371,6 @@ class ArchiveTest extends Scenario {
     assertThat(countRequests()).isBetween(requestCount + 1, requestCount + 3);
     assertThat(queryNode(new Query.FindOffset(1))).isEqualTo(new ReadResponse.OffsetFound(0));
     assertThat(((ReadResponse.TimestampFound) queryNode(new Query.FindTimestamp(0))).offset()).isZero();
-  }
-
-  @Test
-  void lookupByTimePassesABlockWhoseMatchesARestoreHasDiscarded() {
-    updateSettings(Map.of("archive-interval", "3s"));
-    appendAndArchive(1);
-    producer.appendRecord();
-    long restoredIndex = getCommittedLog().getCommitIndex();
-    cluster.runFor(Duration.ofMillis(500));
-    long timeMillis = nodeA.findReplica(logId).orElseThrow().getTimeMillis();
-    producer.appendRecord();
-    awaitArchive();
-    appendAndArchive(1);
-    ArchiveRange limit = new ArchiveRange(0, restoredIndex, 0, 2, 0, 0);
-    List<ArchiveRef> roots = getCommittedLog().getRetention().archive().orElseThrow().roots().stream()
-        .map(root -> root.range().firstIndex() <= restoredIndex ? root.limitTo(limit) : root).toList();
-
-    var found = new ArchiveTree(store.getDirectView(), new SliceCache(1 << 20), roots).searchBlocks(
-        range -> range.maxTimeMillis() >= timeMillis, entry -> Optional.of(entry.header())
-            .filter(header -> header.recordCount() > 0 && header.timeMillis() >= timeMillis));
-
-    assertThat(found.join().orElseThrow().firstOffset()).isEqualTo(3);
   }
 
   @Test
