@@ -2,7 +2,7 @@
 
 **Problem.** After a restore of all nodes, a reader with `assign` fetches at its old position on a new connection, and skips records.
 [Leader epochs](kafka-position-of-discarded-history.md) failed because a restore can lower them. The guess was that a topic id that changes with the
-restore would identify the stale fetch, or make clients accept a lower epoch. The bug stays open.
+restore would identify the stale fetch, or make clients accept a lower epoch. [A suspension](kafka-reads-suspended-after-restore.md) fixed it later.
 
 **Failed attempt.** A prototype proxy in front of one node added Metadata 12, Fetch 13 and a topic id per history. Each reader consumed 100 records,
 with automatic offset resets off. The node was restored to the empty log and got 300 other records. Meanwhile the reader had either called `pause()`
@@ -45,4 +45,4 @@ clears it, so every later group that starts with `assign` would have to be regis
 that offset still refuses the healthy reader above, and any new reader that seeks. Exempting a connection that has read the committed offset admits
 a stale reader that calls `committed()`.
 
-**Test.** `fault-tests/known-issues/kafka-assign-reader-skips-restored-log.py`, which is expected to fail.
+**Test.** `fault-tests/regressions/kafka-assign-reader-skips-restored-log.py`.

@@ -60,6 +60,10 @@ public final class Results {
     return createLogResult(logName).put("transfer_started", true);
   }
 
+  public static JsonObject convertKafkaResumption(String logName, boolean wasSuspended) {
+    return createLogResult(logName).put("was_suspended", wasSuspended);
+  }
+
   public static JsonObject convertLogStatus(LogStatus status) {
     return convertLogResult(status.name(), status)
         .put("leader_id", status.leaderId() == 0 ? null : status.leaderId())

@@ -18,6 +18,7 @@ import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.NodeInfo;
@@ -327,6 +328,18 @@ public final class TidemarkAdmin {
   public ConsumerInfo resumeConsumer(String logName, String consumerName, long suspensionId) {
     Command command = new ConsumerCommand.ResumeConsumer(Arguments.requireConsumerName(consumerName), suspensionId);
     return client.commitCommand(logName, command, ConsumerResponse.ConsumerResult.class).consumer();
+  }
+
+  /**
+   * Lets Kafka clients start above the offset to which the log was restored. Call it once the Kafka readers that ran
+   * before the restore have stopped. Returns whether the log was suspended.
+   */
+  public boolean resumeKafkaReads(String logName) {
+    Optional<KafkaReadSuspension> suspension =
+        client.queryLog(logName, new Query.FindStart(""), ConsumerResponse.StartPoint.class).kafkaReadSuspension();
+    suspension.ifPresent(
+        found -> client.commitCommand(logName, new PolicyCommand.ResumeKafkaReads(found.id()), Response.Done.class));
+    return suspension.isPresent();
   }
 
   /** Returns what {@link #evictConsumer} would do now, and changes nothing. */

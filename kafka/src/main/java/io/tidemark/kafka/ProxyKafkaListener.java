@@ -29,7 +29,8 @@ public final class ProxyKafkaListener {
     var context = new ListenerContext(proxy.getSecurity(), proxy.getResources(), process.getNetwork().getAllocator(),
         (socket, identity, _) -> {
           NativeChannel channel = ProxyChannels.openChannel(proxy, socket, identity);
-          return new FetchDispatcher(channel, new ProxyFetchHandler(channel, proxy.getResources()));
+          return new FetchDispatcher(channel, new ProxyFetchHandler(channel, proxy.getResources(),
+              () -> proxy.getSecurity().getQuotas().hasReadQuota(identity)));
         });
     process.getNetwork().listen(new Address(config.listenAddress().host(), config.kafkaAddress().get().port()),
         socket -> new KafkaConnection(context, socket));

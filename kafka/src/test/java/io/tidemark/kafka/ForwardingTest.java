@@ -29,6 +29,7 @@ import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -162,6 +163,23 @@ class ForwardingTest {
       moveLeader(large, log, successorId);
       try (WireClient client = large.connectTo(spareId)) {
         assertThat(produceBatch(client, log, createBatch(allocateProducerId(client), 0, 0, "a")).errorCode()).isZero();
+      }
+    }
+  }
+
+  @Test
+  @Tag("long")
+  void failsAForwardedFetchWhoseReplicasAreGone(@TempDir Path directory) throws IOException {
+    try (TestCluster large = startNodes(directory, 6)) {
+      String log = large.createLog(1);
+      long logId = large.getAdmin().getLogStatus(log).logId();
+      int spareId = TestCluster.repeatUntil(() -> IntStream.rangeClosed(1, 6)
+          .filter(id -> !large.getListener(id).cluster().holdsReplica(logId)).toArray(), ids -> ids.length == 1)[0];
+      try (WireClient client = large.connectTo(spareId)) {
+        waitUntil(() -> !Requests.listOffsetsOf(Requests.fetchRecords(client, log, 0)).isEmpty());
+        IntStream.rangeClosed(1, 6).filter(id -> id != spareId).forEach(large::stopNode);
+
+        assertThat(Requests.fetchRecords(client, log, 1).errorCode()).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
       }
     }
   }

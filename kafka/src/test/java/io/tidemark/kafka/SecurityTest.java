@@ -273,6 +273,22 @@ class SecurityTest {
     }
   }
 
+  @Test
+  void reportsTheCurrentEndToAThrottledConsumer() throws IOException {
+    String limitedLog = cluster.createLog(0);
+    List.of(Right.APPEND, Right.READ).forEach(right -> grantRight("throttled", right, limitedLog));
+    cluster.changeAccess(AccessChange.SetQuota.of(new Quota("throttled", Quota.UNLIMITED, 100, Quota.UNLIMITED)));
+
+    try (WireClient client = connectWith(authority.issueUserCertificate("throttled", VALIDITY))) {
+      produceBatch(client, limitedLog, createBatch(allocateProducerId(client), 0, 0, "x".repeat(10_000)));
+      assertThat(Requests.listOffsetsOf(fetchRecords(client, limitedLog, 0))).containsExactly(0L);
+      cluster.appendRecords(limitedLog, 5);
+
+      FetchResponseData fetched = client.call(createFetch(limitedLog, 1, 10));
+      assertThat(Requests.getPartition(fetched).highWatermark()).isEqualTo(6);
+    }
+  }
+
   private static Errors sendToken(WireClient client, String token) {
     client.call(new SaslHandshakeRequestData().setMechanism("PLAIN"));
     return Errors.forCode(client.<SaslAuthenticateResponseData>call(

@@ -161,7 +161,7 @@ public final class AsyncSubscription {
   }
 
   private void startTimeout() {
-    if (!ended && !(opened && spec.follow())) {
+    if (!ended && (!opened || !spec.follow() || listener.limitsReconnection())) {
       timeout.startIfIdle();
     }
   }
@@ -289,6 +289,7 @@ public final class AsyncSubscription {
       // another grant.
       grantCredit();
     }
+    timeout.recordSubscribed(opened);
     if (!opened) {
       opened = true;
       version = subscribed.version();
@@ -296,7 +297,6 @@ public final class AsyncSubscription {
       firstOffset = nextOffset;
       leaderEpochId = leaderEpochId == 0 ? subscribed.leaderEpochId() : leaderEpochId;
       stopOffset = spec.follow() ? Long.MAX_VALUE : subscribed.endOffset();
-      timeout.cancel();
       listener.onHistory(leaderEpochId);
       // The nodes follow the metadata log, and must be silent while it is idle.
       if (location.logId() != ClientContext.METADATA_LOG_ID && quietNanos == 0 && !spec.local()) {

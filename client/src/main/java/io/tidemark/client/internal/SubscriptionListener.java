@@ -34,6 +34,11 @@ public interface SubscriptionListener {
    */
   void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset);
 
+  /** Returns whether a subscription that follows the log also fails if it finds no new source within its timeout. */
+  default boolean limitsReconnection() {
+    return false;
+  }
+
   /** Returns whether the subscription may be striped, which buffers records before {@link #admitRecords}. */
   default boolean allowsStripes() {
     return true;

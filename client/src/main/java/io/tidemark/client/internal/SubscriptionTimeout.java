@@ -29,6 +29,13 @@ final class SubscriptionTimeout {
     }
   }
 
+  /** A read that ends has found a new source only once that sends records. */
+  void recordSubscribed(boolean wasOpened) {
+    if (!wasOpened || spec.follow()) {
+      timer.cancel();
+    }
+  }
+
   void cancel() {
     timer.cancel();
   }

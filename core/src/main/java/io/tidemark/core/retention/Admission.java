@@ -46,6 +46,10 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "log '" + data.getLogName() + "' cannot apply this command until it has format 3"));
     }
+    if (command instanceof PolicyCommand.ResumeKafkaReads && data.formatVersion < FormatVersion.V4) {
+      return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+          "log '" + data.getLogName() + "' cannot apply this command until it has format 4"));
+    }
     long pinnedBytes = data.getUsedBytes(segments, data.getPinnedOffset(), endBytePosition);
     if (command instanceof SnapshotCommand.BeginSnapshot begin) {
       return new SnapshotQuota(data, segments, endBytePosition).checkUpload(begin);

@@ -190,6 +190,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
           + ": it was rewound or restored again; stop its Kafka readers, and resume it again");
     }
     addDecision(consumer, "Kafka commits without a generation resumed at checkpoint " + consumer.getCheckpointOffset());
+    data.kafkaReads.resumeConsumer(consumer.name(), data.consumers.keySet());
     Ownership ownership = consumer.getOwnership();
     return storeConsumer(consumer.withKafkaState(Optional.empty(), consumer.kafkaMetadata())
         .withOwnership(ownership.epochUse().awaitsReader() ? ownership.withEpochUse(EpochUse.SHARED) : ownership));

@@ -5,6 +5,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.ArchiveRef;
+import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LogSettings;
 import java.util.List;
 import java.util.Map;
@@ -70,10 +71,11 @@ public sealed interface LeaderCommand {
 
   /** Applies all later entries by the rules of a newer format. An older release stops at this entry. */
   @WireTag(8)
-  record RaiseFormat(int formatVersion, Optional<PossibleRestore> restore) implements LeaderCommand {
+  record RaiseFormat(int formatVersion, Optional<PossibleRestore> restore,
+      Optional<KafkaReadSuspension> kafkaReadSuspension) implements LeaderCommand {
     /** Names no restore. */
     public RaiseFormat(int formatVersion) {
-      this(formatVersion, Optional.empty());
+      this(formatVersion, Optional.empty(), Optional.empty());
     }
   }
 

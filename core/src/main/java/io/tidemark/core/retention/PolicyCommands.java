@@ -104,6 +104,11 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     return Response.DONE;
   }
 
+  Response resumeKafkaReads(PolicyCommand.ResumeKafkaReads command) {
+    return data.kafkaReads.resumeReads(command.suspensionId(), data.getLogName(),
+        new DecisionWriter(data, entry, actor));
+  }
+
   Response startRefusal(LeaderCommand.StartRefusal command) {
     if (data.refusal.isEmpty()) {
       String subject = command.subject();
@@ -156,6 +161,9 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     if (data.formatVersion < FormatVersion.V3 && command.formatVersion() >= FormatVersion.V3) {
       new KafkaCommits(data, entry).suspendAfterUpgrade();
+    }
+    if (data.formatVersion < FormatVersion.V4 && command.formatVersion() >= FormatVersion.V4) {
+      command.kafkaReadSuspension().ifPresent(data.kafkaReads::suspendReads);
     }
     data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;

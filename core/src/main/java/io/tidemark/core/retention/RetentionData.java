@@ -42,7 +42,8 @@ final class RetentionData {
       SnapshotCatalog.Image snapshots, DecisionLog.Image decisions, int formatVersion, long generationId,
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
       long extraUploadBytes, boolean unusedFlag, long epochBase, Optional<ArchiveState> archive,
-      Optional<PendingRestore> pendingRestore, ConsumerDeclarations.Image declarations) {}
+      Optional<PendingRestore> pendingRestore, ConsumerDeclarations.Image declarations,
+      Optional<KafkaReads.Image> kafkaReads) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -53,6 +54,7 @@ final class RetentionData {
   /** The last uploads that ended without a snapshot, oldest first; empty in format 1. */
   final SequencedSet<Long> abortedUploadIds;
   final ConsumerDeclarations declarations;
+  final KafkaReads kafkaReads;
   final SnapshotCatalog snapshots;
   final DecisionLog decisions;
   /** The rules by which entries are applied. A rule that format 1 lacks must not be used before this is raised. */
@@ -84,6 +86,7 @@ final class RetentionData {
     this.descriptor = descriptor;
     image.consumers().forEach(this::putConsumer);
     declarations = new ConsumerDeclarations(image.declarations());
+    kafkaReads = new KafkaReads(image.kafkaReads());
     snapshots = new SnapshotCatalog(image.snapshots());
     decisions = new DecisionLog(image.decisions());
     formatVersion = FormatVersion.fromField(image.formatVersion());
@@ -114,7 +117,7 @@ final class RetentionData {
             FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0,
             Optional.of(ArchiveState.createEmpty(0, descriptor.firstOffset()))
                 .filter(_ -> !descriptor.initialSettings().archiveUri().isEmpty()),
-            Optional.empty(), ConsumerDeclarations.Image.EMPTY));
+            Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -126,7 +129,7 @@ final class RetentionData {
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
         new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore,
-        declarations.createImage());
+        declarations.createImage(), kafkaReads.createImage());
     return () -> CODEC.encode(image);
   }
 

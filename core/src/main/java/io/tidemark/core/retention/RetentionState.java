@@ -25,6 +25,7 @@ import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
+import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.SessionInfo;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -121,6 +122,7 @@ public final class RetentionState {
       case PolicyCommand.MarkDeleted _ -> policy.markDeleted();
       case PolicyCommand.RecordLogDeletion deletion -> policy.recordLogDeletion(deletion);
       case PolicyCommand.RecordTrustedDisk trust -> policy.recordTrustedDisk(trust);
+      case PolicyCommand.ResumeKafkaReads resume -> policy.resumeKafkaReads(resume);
       case PolicyCommand.SetBudget budget -> policy.setBudget(budget);
     });
   }
@@ -169,9 +171,14 @@ public final class RetentionState {
     }
   }
 
+  /** Applies the first entry of any term. {@code restore} is present if it follows a known restore. */
+  public void applyTermStart(EntryHeader entry, Optional<KafkaReadSuspension> restore) {
+    data.kafkaReads.applyTermStart(data.formatVersion, entry.timeMillis(), restore);
+  }
+
   /** Returns the command that raises the log's format to {@code formatVersion}. */
   public LeaderCommand createFormatCommand(int formatVersion) {
-    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore);
+    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore, data.kafkaReads.findUnrecordedSuspension());
   }
 
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
@@ -307,7 +314,7 @@ public final class RetentionState {
         consumer.map(data::computeReadEpoch).orElse(0L),
         consumer.flatMap(found -> found.getOwnership().restoredEndOffset()),
         consumer.flatMap(ConsumerRecord::findKeptEndOffset), getFirstOffset(),
-        consumer.flatMap(ConsumerRecord::kafkaMetadata), 0);
+        consumer.flatMap(ConsumerRecord::kafkaMetadata), 0, data.kafkaReads.findSuspension(consumerName));
   }
 
   /** Returns the refusal of another registration of {@code consumerName}, if it is registered. */

@@ -25,6 +25,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LeaderEpoch;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.SequenceRanges;
@@ -201,7 +202,12 @@ public final class LogState implements StateMachine {
           history.recordRestore(entry.header().firstOffset());
         }
         long leaderEpochId = history.applyTermStart(entry, times == null ? 0 : times.clockSteps().getMaxFromMillis());
-        if (followsArchiveRestore || ActivationPayload.decode(entry).mayFollowRestore()) {
+        ActivationPayload payload = ActivationPayload.decode(entry);
+        retention.applyTermStart(entry.header(), followsArchiveRestore || payload.followsRestore()
+            ? Optional.of(new KafkaReadSuspension(payload.restoredEndOffset().orElse(entry.header().firstOffset()),
+                leaderEpochId))
+            : Optional.empty());
+        if (followsArchiveRestore || payload.mayFollowRestore()) {
           retention.applyPossibleRestore(entry.header(), leaderEpochId);
         }
         yield Response.DONE;

@@ -191,7 +191,7 @@ public final class Caller {
     boolean isForwarded = hasSingleBroker() || request instanceof LogRequest.Produce produce
         && (produce.assignedSequence().isPresent() || cluster.hasLeaderWithoutListener(request.logId()));
     return isForwarded && cluster.getClusterFormat() >= FormatVersion.V2
-        ? Optional.ofNullable(locationsById.get(request.logId()))
+        ? Optional.ofNullable(locationsById.get(request.logId())).map(cluster::toDialed)
         : Optional.empty();
   }
 
@@ -247,6 +247,10 @@ public final class Caller {
   /** Returns the format that every node reads. */
   public int getClusterFormat() {
     return cluster.getClusterFormat();
+  }
+
+  public boolean hasReadQuota() {
+    return cluster.getSecurity().getQuotas().hasReadQuota(identity);
   }
 
   public boolean hasPermission(Permission permission) {

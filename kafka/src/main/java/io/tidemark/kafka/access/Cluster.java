@@ -271,7 +271,7 @@ public final class Cluster {
     return result;
   }
 
-  private Response.LogLocation toDialed(Response.LogLocation location) {
+  Response.LogLocation toDialed(Response.LogLocation location) {
     return new Response.LogLocation(location.logId(), location.name(), listDialedNodes(location.replicas()),
         location.leaderId(), location.readReplicaIds(), location.placementVersion(), 0, location.firstOffset());
   }

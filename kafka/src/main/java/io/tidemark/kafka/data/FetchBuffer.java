@@ -3,11 +3,14 @@ package io.tidemark.kafka.data;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.kafka.access.NativeChannel;
+import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.KafkaReadSuspension;
+import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.record.RecordBatches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -23,7 +26,8 @@ final class FetchBuffer implements NativeChannel.Receiver {
   private final NativeChannel channel;
   private final Runnable onChanged;
   private final int creditBytes;
-  private final long logId;
+  private final Response.LogLocation log;
+  private final RestoredPositions restoredPositions;
   private final long streamId;
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
   private long nextOffset;
@@ -34,21 +38,32 @@ final class FetchBuffer implements NativeChannel.Receiver {
   /** Whether the credit has run out since the reader last caught up. No message then reports the visible offset. */
   private boolean mayLag;
   private boolean refreshing;
+  /** Hides the subscription's state until the log has said whether it is suspended. */
+  private boolean isVerifyingStart;
+  /** That of the log, if it has admitted this buffer's start. */
+  private @Nullable KafkaReadSuspension suspension;
 
-  FetchBuffer(NativeChannel channel, long logId, long fromOffset, int creditBytes, Runnable onChanged) {
+  FetchBuffer(NativeChannel channel, Response.LogLocation log, long fromOffset, int creditBytes,
+      RestoredPositions restoredPositions, Runnable onChanged) {
+    this.restoredPositions = restoredPositions;
     this.channel = channel;
     this.onChanged = onChanged;
     this.creditBytes = creditBytes;
-    this.logId = logId;
+    this.log = log;
     nextOffset = fromOffset;
-    streamId = channel.openStream(new LogRequest.Subscribe(logId, fromOffset, false, "", creditBytes),
+    streamId = channel.openStream(new LogRequest.Subscribe(log.logId(), fromOffset, false, "", creditBytes),
         Unpooled.EMPTY_BUFFER, this);
   }
 
   @Override
   public void onResponse(Response response, List<ByteBuf> payload) {
     switch (response) {
-      case ReadResponse.Subscribed subscribed -> visibleOffset = subscribed.endOffset();
+      case ReadResponse.Subscribed subscribed -> {
+        visibleOffset = subscribed.endOffset();
+        if (subscribed.version().flatMap(LogVersion::restoredEndOffset).isPresent()) {
+          verifyStart();
+        }
+      }
       case ReadResponse.Records records -> visibleOffset = Math.max(visibleOffset, records.visibleOffset());
       default -> failure = (Failure) response;
     }
@@ -57,17 +72,44 @@ final class FetchBuffer implements NativeChannel.Receiver {
       chunks.add(chunk.slice());
       bufferedBytes += chunk.readableBytes();
     }
-    mayLag |= isFull();
+    mayLag |= bufferedBytes >= creditBytes;
     onChanged.run();
   }
 
-  /** Asks the replica for the visible offset, unless the subscription keeps it current. */
-  void refreshVisibleOffset() {
-    if (!mayLag || refreshing || failure != null) {
+  private void verifyStart() {
+    isVerifyingStart = true;
+    channel.submitRequest(new LogRequest.Inspect(log.logId(), new Query.FindStart("")), Unpooled.EMPTY_BUFFER)
+        .thenAccept(response -> {
+          isVerifyingStart = false;
+          KafkaReadSuspension found =
+              response instanceof ConsumerResponse.StartPoint start ? start.kafkaReadSuspension().orElse(null) : null;
+          Response outcome = found == null ? response : restoredPositions.checkOffset(log, found, nextOffset);
+          if (outcome instanceof Failure refusal) {
+            failure = refusal;
+            close();
+          } else {
+            suspension = found;
+          }
+          onChanged.run();
+        });
+  }
+
+  /** Returns whether another connection would be refused at this buffer's position. */
+  boolean isBoundToConnection() {
+    return suspension != null && nextOffset > suspension.restoredEndOffset();
+  }
+
+  /**
+   * Asks the replica for the visible offset, unless the subscription keeps it current.
+   *
+   * @param hasReadQuota whether the subscription's credit may be withheld
+   */
+  void refreshVisibleOffset(boolean hasReadQuota) {
+    if (!mayLag && !hasReadQuota || getVisibleOffset() < 0 || refreshing || failure != null) {
       return;
     }
     refreshing = true;
-    channel.submitRequest(new LogRequest.Inspect(logId, new Query.GetOffsets()), Unpooled.EMPTY_BUFFER)
+    channel.submitRequest(new LogRequest.Inspect(log.logId(), new Query.GetOffsets()), Unpooled.EMPTY_BUFFER)
         .thenAccept(response -> {
           refreshing = false;
           if (response instanceof Response.Offsets offsets) {
@@ -92,15 +134,15 @@ final class FetchBuffer implements NativeChannel.Receiver {
 
   /** Returns the replica's visible offset, or -1 until the subscription has passed its barrier. */
   long getVisibleOffset() {
-    return visibleOffset;
+    return isVerifyingStart ? -1 : visibleOffset;
   }
 
   long getBufferedBytes() {
-    return bufferedBytes;
+    return isVerifyingStart ? 0 : bufferedBytes;
   }
 
   boolean isFull() {
-    return bufferedBytes >= creditBytes;
+    return getBufferedBytes() >= creditBytes;
   }
 
   /** Returns what ended the subscription, once the records before it have been taken. */
@@ -122,7 +164,7 @@ final class FetchBuffer implements NativeChannel.Receiver {
   List<ByteBuf> takeBatches(long maxBytes, boolean mustProgress) {
     List<ByteBuf> taken = new ArrayList<>();
     int takenBytes = 0;
-    while (!chunks.isEmpty()) {
+    while (!chunks.isEmpty() && !isVerifyingStart) {
       ByteBuf chunk = chunks.getFirst();
       int endIndex = chunk.readerIndex();
       while (endIndex < chunk.writerIndex()) {
@@ -150,6 +192,9 @@ final class FetchBuffer implements NativeChannel.Receiver {
   }
 
   void close() {
+    if (suspension != null) {
+      restoredPositions.recordPosition(log.logId(), suspension, nextOffset);
+    }
     channel.closeStream(streamId);
     chunks.forEach(ByteBuf::release);
     chunks.clear();

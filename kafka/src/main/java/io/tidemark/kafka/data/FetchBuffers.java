@@ -1,6 +1,7 @@
 package io.tidemark.kafka.data;
 
 import io.tidemark.kafka.access.NativeChannel;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
@@ -9,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The buffers of one connection, and the wait of its one open fetch. Used on the connection's loop. */
@@ -21,7 +23,9 @@ final class FetchBuffers {
 
   private final NativeChannel channel;
   private final NodeResources resources;
+  private final BooleanSupplier hasReadQuota;
   private final Runnable onChanged;
+  private final RestoredPositions restoredPositions = new RestoredPositions();
   private final Map<Long, FetchBuffer> buffersByLogId = new HashMap<>();
   /** The buffers of the open fetch. */
   private final List<FetchBuffer> awaitedBuffers = new ArrayList<>();
@@ -30,24 +34,27 @@ final class FetchBuffers {
   private boolean hasWaitExpired;
 
   /** {@code onChanged} runs whenever {@link #isReady} may have a new result. */
-  FetchBuffers(NativeChannel channel, NodeResources resources, Runnable onChanged) {
+  FetchBuffers(NativeChannel channel, NodeResources resources, BooleanSupplier hasReadQuota, Runnable onChanged) {
+    this.hasReadQuota = hasReadQuota;
     this.channel = channel;
     this.resources = resources;
     this.onChanged = onChanged;
   }
 
   /** Returns a buffer that starts at {@code offset}, and adds it to the open fetch. */
-  FetchBuffer openBuffer(FetchRequest request, long logId, long offset, int maxBytes) {
+  FetchBuffer openBuffer(FetchRequest request, Response.LogLocation log, long offset, int maxBytes) {
+    long logId = log.logId();
     FetchBuffer buffer = buffersByLogId.get(logId);
     if (buffer == null || buffer.getNextOffset() != offset) {
       closeBuffer(logId);
       // Twice the size of a fetch, so that the next one is read while the client processes this one.
       long creditBytes = Math.min(2L * maxBytes, MAX_RESPONSE_BYTES / request.partitions().size());
-      buffer = new FetchBuffer(channel, logId, offset, (int) Math.max(creditBytes, MIN_CREDIT_BYTES), onChanged);
+      buffer = new FetchBuffer(channel, log, offset, (int) Math.max(creditBytes, MIN_CREDIT_BYTES), restoredPositions,
+          onChanged);
       buffersByLogId.put(logId, buffer);
     }
     buffer.markUsed();
-    buffer.refreshVisibleOffset();
+    buffer.refreshVisibleOffset(hasReadQuota.getAsBoolean());
     awaitedBuffers.add(buffer);
     if (idleTimer == null) {
       idleTimer = channel.schedule(IDLE_CHECK_NANOS, this::closeIdleBuffers);

@@ -57,7 +57,7 @@ public final class FetchHandler {
     this.refusals = refusals;
     channel = caller.getChannel();
     repeatedRefusals = new RepeatedRefusals(software);
-    buffers = new FetchBuffers(channel, cluster.getResources(), this::completeIfReady);
+    buffers = new FetchBuffers(channel, cluster.getResources(), caller::hasReadQuota, this::completeIfReady);
     router = new RackRouter(cluster, caller, new ProxyBrokers(channel, software), this::completeIfReady);
     positions = new FetchPositions(cluster.getEventLoop()::getNanoTime);
     rangeRecorder = new FetchRangeRecorder(cluster.getFetchRanges(), caller);
@@ -137,7 +137,7 @@ public final class FetchHandler {
     }
     router.searchReplica(location, request.rack());
     FetchBuffer buffer =
-        buffers.openBuffer(request, location.logId(), location.resolveOffset(offset), partition.value().maxBytes());
+        buffers.openBuffer(request, location, location.resolveOffset(offset), partition.value().maxBytes());
     return new Source(partition, location.logId(), buffer, null);
   }
 
@@ -175,7 +175,8 @@ public final class FetchHandler {
       Failure failure = source.getFailure();
       // The client repeats a fetch at a stale position at once, so that one waits like an empty fetch.
       if (failure == null ? router.hasReplica(source.logId())
-          : failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && failure.code() != ErrorCode.HISTORY_DIVERGED) {
+          : failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && failure.code() != ErrorCode.HISTORY_DIVERGED
+              && failure.code() != RestoredPositions.SUSPENDED) {
         return true;
       }
     }
@@ -205,7 +206,8 @@ public final class FetchHandler {
       return new FetchResult(error, -1, RackRouter.NO_REPLICA, List.of());
     }
     FetchBuffer buffer = Objects.requireNonNull(source.buffer());
-    int replicaId = router.takeReplica(source.logId());
+    int preferredId = router.takeReplica(source.logId());
+    int replicaId = buffer.isBoundToConnection() ? RackRouter.NO_REPLICA : preferredId;
     if (replicaId != RackRouter.NO_REPLICA) {
       buffers.closeBuffer(source.logId());
     }

@@ -26,6 +26,9 @@ final class FetchPositions {
 
   private record Stale(long offset, long sinceNanos, Failure failure, boolean hasMoved) implements Position {}
 
+  /** Unlike a stale position, it is checked with the log again at each fetch. */
+  private record Suspended(long sinceNanos) implements Position {}
+
   private final SequencedMap<String, Position> positions = new LinkedHashMap<>();
   private final LongSupplier nanoClock;
 
@@ -62,13 +65,18 @@ final class FetchPositions {
       markStale(topic, offset, false, "was beyond the end of the log, which may have been restored or created again");
     } else if (failure.code() == ErrorCode.UNKNOWN_LOG) {
       recordDeletion(topic, offset);
+    } else if (failure.code() == RestoredPositions.SUSPENDED && !(positions.get(topic) instanceof Suspended)) {
+      putPosition(topic, new Suspended(nanoClock.getAsLong()));
     }
   }
 
   /** Returns whether the topic's position is stale, and the client is not to be told yet. */
   boolean isInGracePeriod(String topic) {
-    return positions.get(topic) instanceof Stale stale
-        && nanoClock.getAsLong() - stale.sinceNanos() < GRACE_PERIOD.toNanos();
+    return switch (positions.get(topic)) {
+      case Stale stale -> nanoClock.getAsLong() - stale.sinceNanos() < GRACE_PERIOD.toNanos();
+      case Suspended suspended -> nanoClock.getAsLong() - suspended.sinceNanos() < GRACE_PERIOD.toNanos();
+      case null, default -> false;
+    };
   }
 
   /** Returns whether the stale offset differs from where this connection left the deleted log. */

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,9 @@ public final class ProxyFetchHandler {
   private final Map<String, CompletableFuture<Response>> locationsByKey = new HashMap<>();
   private @Nullable OpenFetch openFetch;
 
-  public ProxyFetchHandler(NativeChannel channel, NodeResources resources) {
+  public ProxyFetchHandler(NativeChannel channel, NodeResources resources, BooleanSupplier hasReadQuota) {
     this.channel = channel;
-    buffers = new FetchBuffers(channel, resources, this::completeIfReady);
+    buffers = new FetchBuffers(channel, resources, hasReadQuota, this::completeIfReady);
   }
 
   public CompletableFuture<Reply> handleFetch(Request header) {
@@ -59,7 +60,7 @@ public final class ProxyFetchHandler {
         return CompletableFuture.completedFuture(Reply.NONE);
       }
       fetch.buffers()
-          .add(buffers.openBuffer(request, location.logId(), location.resolveOffset(range.offset()), range.maxBytes()));
+          .add(buffers.openBuffer(request, location, location.resolveOffset(range.offset()), range.maxBytes()));
     }
     openFetch = fetch;
     completeIfReady();

@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.KafkaCommit;
+import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.transport.EventLoop;
 import java.util.Optional;
@@ -39,7 +40,7 @@ final class ConsumerLease {
   /** For members, the offset of their last commit; for a non-member, the checkpoint that it has found; or -1. */
   private long knownOffset = -1;
   private boolean hasRewound;
-  /** False once the consumer was found to have no pending rewind. Another one would end this lease. */
+  /** False once the consumer was found to have no pending rewind or restore. Another one would end this lease. */
   private boolean mayBeSuspended = true;
   private boolean mayHaveNewEpoch;
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
@@ -129,39 +130,46 @@ final class ConsumerLease {
     return enqueue(() -> storeOffset(caller, offset, metadata));
   }
 
-  /** Like {@link #commitOffset}, but refuses an offset that {@code member} may have reached before a rewind. */
+  /** Like {@link #commitOffset}, but refuses an offset that may precede a rewind or a restore. */
   CompletableFuture<Response> commitForMember(Caller caller, Member member, long offset, String metadata) {
     hasRewound |= offset < knownOffset;
     knownOffset = offset;
-    boolean mayBeOutdated = member.mayCommitOldRecords(location.logId(), offset);
+    boolean mayPrecedeRewind = member.mayCommitOldRecords(location.logId(), offset);
     return enqueue(() -> {
       CompletableFuture<Response> opened =
           epoch == NOT_OPENED ? takeEpoch(caller, false) : CompletableFuture.completedFuture(Response.DONE);
-      CompletableFuture<Response> checked = mayBeOutdated && mayBeSuspended
-          ? Futures.chainResponse(opened, Response.class, _ -> checkSuspension(caller, offset))
+      CompletableFuture<Response> checked = member.joinsInBackground() && mayBeSuspended
+          ? Futures.chainResponse(opened, Response.class, _ -> checkSuspension(caller, offset, mayPrecedeRewind))
           : opened;
       return Futures.chainResponse(checked, Response.class, _ -> storeOffset(caller, offset, metadata));
     });
   }
 
-  private CompletableFuture<Response> checkSuspension(Caller caller, long offset) {
+  private CompletableFuture<Response> checkSuspension(Caller caller, long offset, boolean mayPrecedeRewind) {
     return Futures.chainResponse(findStart(caller), ConsumerResponse.StartPoint.class, start -> {
       // Under another epoch the log fences the commit, which makes the members join again.
-      ConsumerInfo consumer = start.consumer().filter(found -> found.epoch() == epoch).orElse(null);
-      if (consumer == null) {
+      if (getEpoch(start) != epoch) {
         return CompletableFuture.completedFuture(Response.DONE);
       }
-      mayBeSuspended = consumer.kafkaSuspension().isPresent() && consumer.checkpointOffset() < start.rewindEndOffset();
-      if (!mayBeSuspended || offset <= consumer.checkpointOffset()) {
+      long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset());
+      boolean isResumable = start.consumer().flatMap(ConsumerInfo::kafkaSuspension).isPresent();
+      boolean isRewound = isResumable && checkpointOffset < start.rewindEndOffset();
+      mayBeSuspended = isRewound || start.kafkaReadSuspension().isPresent();
+      Optional<KafkaReadSuspension> restore =
+          start.kafkaReadSuspension().filter(found -> offset > found.restoredEndOffset());
+      if (offset <= checkpointOffset || !(isRewound && mayPrecedeRewind) && restore.isEmpty()) {
         return CompletableFuture.completedFuture(Response.DONE);
       }
-      Response refusal = Failure.of(ErrorCode.CONDITION_FAILED, "consumer '" + name + "' of log '" + location.name()
-          + "' was rewound, and the member may have read up to offset " + offset + " before that; stop the group's "
-          + "members, then run '" + KafkaSuspension.formatResumeCommand(location.name(), name) + "'");
+      Response refusal = Failure.of(ErrorCode.CONDITION_FAILED, isResumable
+          ? "consumer '" + name + "' of log '" + location.name() + "' was rewound or restored, and the member may have "
+              + "reached offset " + offset + " before that; stop the group's members, then run '"
+              + KafkaSuspension.formatResumeCommand(location.name(), name) + "'"
+          : restore.orElseThrow().formatRefusal(location.name(), offset));
       // Automatic commits hide the refusal. A consumer with a shared epoch is listed as awaiting its resumption.
-      return consumer.awaitsResume() ? CompletableFuture.completedFuture(refusal)
-          : commitCommand(caller, new ConsumerCommand.ReopenConsumer(name, epoch, consumer.checkpointOffset(), true))
-              .thenApply(response -> mayHaveNewEpoch ? response : refusal);
+      return isResumable && !start.epochUse().isShared()
+          ? commitCommand(caller, new ConsumerCommand.ReopenConsumer(name, epoch, checkpointOffset, true))
+              .thenApply(response -> mayHaveNewEpoch ? response : refusal)
+          : CompletableFuture.completedFuture(refusal);
     });
   }
 

@@ -4,6 +4,7 @@ import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.EpochUse;
 import io.tidemark.protocol.model.KafkaCommit;
+import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Optional;
@@ -31,23 +32,25 @@ public sealed interface ConsumerResponse extends Response {
    * @param firstOffset the offset at which the log was created
    * @param kafkaMetadata {@link KafkaCommit#metadata}, if a Kafka client has set the checkpoint
    * @param rewindEndOffset the end of the log at the consumer's last rewind, until its checkpoint reaches that; or 0
+   * @param kafkaReadSuspension that of the log, unless the consumer has been resumed since the restore
    */
   @WireTag(96)
   record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
       EpochUse epochUse, boolean needsRecordedRead, long readEpoch,
       Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset, long firstOffset,
-      Optional<String> kafkaMetadata, long rewindEndOffset) implements ConsumerResponse {
+      Optional<String> kafkaMetadata, long rewindEndOffset,
+      Optional<KafkaReadSuspension> kafkaReadSuspension) implements ConsumerResponse {
     /** Names no kept records. */
     public StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
         EpochUse epochUse, boolean needsRecordedRead, long readEpoch, Optional<Long> restoredEndOffset) {
       this(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
-          Optional.empty(), 0, Optional.empty(), 0);
+          Optional.empty(), 0, Optional.empty(), 0, Optional.empty());
     }
 
     /** Returns this answer with {@code offset} as its {@code rewindEndOffset}. */
     public StartPoint withRewindEndOffset(long offset) {
       return new StartPoint(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
-          keptEndOffset, firstOffset, kafkaMetadata, offset);
+          keptEndOffset, firstOffset, kafkaMetadata, offset, kafkaReadSuspension);
     }
 
     /** Returns whether the log has deleted any of its records. */

@@ -1,6 +1,7 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.KafkaReadSuspension;
 import java.util.Map;
 
 /** Changes a log's floor, settings or budget, or records an operator's decision. */
@@ -20,6 +21,13 @@ public sealed interface PolicyCommand extends Command.RetentionCommand {
   /** Records that a replica was made active without proof. Answered with {@link Response.Done}. */
   @WireTag(33)
   record RecordTrustedDisk(int nodeId, String reason) implements PolicyCommand {}
+
+  /**
+   * Ends the {@link KafkaReadSuspension} with {@code suspensionId}, and is refused if the log has another. Needs format
+   * 4. Answered with {@link Response.Done}.
+   */
+  @WireTag(148)
+  record ResumeKafkaReads(long suspensionId) implements PolicyCommand {}
 
   /** Keeps the decision of a deleted log in the metadata log. Needs format 2. Answered with {@link Response.Done}. */
   @WireTag(40)

@@ -40,6 +40,10 @@ public final class UserQuotas {
         : Optional.empty();
   }
 
+  public boolean hasReadQuota(Identity identity) {
+    return findUsage(identity).filter(usage -> usage.getReads().isLimited()).isPresent();
+  }
+
   /** Returns the users that have connected since the process started. */
   public List<UserUsage> listUsages() {
     return List.copyOf(usageByUser.values());

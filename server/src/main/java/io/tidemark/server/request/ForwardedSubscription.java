@@ -84,6 +84,12 @@ final class ForwardedSubscription implements SubscriptionListener {
             Objects.requireNonNull(upstream).findVersion()));
   }
 
+  /** Silence would look like an idle log, although only this node may be cut off. */
+  @Override
+  public boolean limitsReconnection() {
+    return true;
+  }
+
   @Override
   public boolean allowsStripes() {
     return false;

@@ -50,6 +50,7 @@ public final class Permissions {
       case SnapshotCommand.PublishExternalSnapshot _ -> Permission.of(Right.SNAPSHOT, logName);
       case ConsumerCommand.EvictConsumer _ -> admin;
       case PolicyCommand.Trim _ -> admin;
+      case PolicyCommand.ResumeKafkaReads _ -> admin;
       case PolicyCommand.UpdateSettings _ -> admin;
       default -> Permission.NODE;
     };

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-"""A Kafka reader with assign continues at its old offset after a restore of all nodes has given that offset to other records.
+"""A Kafka reader with assign must not continue at its old offset after a restore of all nodes has given that offset to other records.
 
-RACE: it must not fetch while the restored log is shorter than its position.
 CONTROL=1 assigns the log again.
 """
 from kafka_harness import *
