@@ -8,7 +8,7 @@ import java.time.Duration;
 
 /** The parts of a replica that all of its roles share. */
 record ConsensusContext(ConsensusConfig config, ReplicaHost host, ReplicaLog log, ActivationTable activations,
-    RestartGuard guard, Outbox outbox, ConsensusClock clock) {
+    RestartGuard guard, Outbox outbox, ConsensusClock clock, CheckpointTransfers transfers) {
   /**
    * How long after a peer's last message a frame may begin and still stand in for its messages. Its replica of this log
    * may have stopped. Nothing overtakes a frame, so the time that this one takes does not count.

@@ -117,6 +117,9 @@ final class EntryReceiver {
 
   private void chooseSource() {
     long now = context.getNanoTime();
+    if (context.transfers().isReceivingFrom(sourceId)) {
+      lastSupplyNanos = now;
+    }
     if (sourceId != 0 && now - lastSupplyNanos > config.timeouts().getSourceTimeoutNanos()) {
       failureNanosBySource.put(sourceId, now);
       lastSupplyNanos = now;

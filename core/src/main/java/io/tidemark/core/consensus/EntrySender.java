@@ -3,7 +3,10 @@ package io.tidemark.core.consensus;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Limits;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the log to one voter, learner or read replica, within a window of unreceived bytes. It takes entries from the
@@ -12,6 +15,8 @@ import java.util.List;
 final class EntrySender {
   static final int MAX_MESSAGE_BYTES = 1 << 20;
   static final int MAX_UNRECEIVED_BYTES = 8 << 20;
+  /** Before format 4 a state checkpoint must fit one frame. A larger one waits for the end of the upgrade. */
+  private static final int MAX_UNDIVIDED_STATE_BYTES = Limits.MAX_FRAME_BYTES - MAX_MESSAGE_BYTES;
 
   /** Says what the receiver may get, and turns it into messages. */
   interface Destination {
@@ -23,16 +28,22 @@ final class EntrySender {
     /** Returns whether the entries were sent, so that the stream continues after them. */
     boolean offerEntries(List<Entry> entries);
 
-    /** Must make the sender continue after the checkpoint, or pause it. */
-    void sendCheckpoint(RaftSnapshot checkpoint);
+    /**
+     * Must make the sender continue after {@code baseIndex}, or pause it.
+     *
+     * @param encoded the checkpoint, or no bytes if the receiver has got it in parts
+     */
+    void sendCheckpoint(long baseIndex, byte[] encoded);
   }
 
   private final ConsensusContext context;
   private final ReplicaLog log;
   private final Destination destination;
+  private final int nodeId;
   private final ByteWindow unreceived = new ByteWindow();
   /** The unsent entries of the last disk read. A run can be far smaller than an efficient read. */
   private final EntryCache readAhead = new EntryCache();
+  private CheckpointTransfers.@Nullable Outgoing transfer;
   private long lastReadIndex;
   private long nextIndex;
   /** Set by the destination, or after a failed read. */
@@ -40,7 +51,8 @@ final class EntrySender {
   private boolean reading;
   private boolean closed;
 
-  EntrySender(ConsensusContext context, Destination destination, long nextIndex) {
+  EntrySender(ConsensusContext context, Destination destination, int nodeId, long nextIndex) {
+    this.nodeId = nodeId;
     this.context = context;
     this.destination = destination;
     this.nextIndex = nextIndex;
@@ -57,7 +69,7 @@ final class EntrySender {
 
   /** Returns whether the sender waits for neither its destination nor the disk. */
   boolean isReady() {
-    return !paused && !reading;
+    return !paused && !reading && transfer == null;
   }
 
   void setPaused(boolean isPaused) {
@@ -72,7 +84,10 @@ final class EntrySender {
 
   /** Sends what the window and the destination allow. */
   void sendEntries() {
-    while (!paused && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
+    if (transfer != null) {
+      continueTransfer(transfer);
+    }
+    while (transfer == null && !paused && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
         && nextIndex <= destination.getLastSendableIndex()) {
       int maxBytes = destination.getNextRunBytes();
       if (maxBytes == 0) {
@@ -95,6 +110,7 @@ final class EntrySender {
 
   void close() {
     closed = true;
+    closeTransfer();
     readAhead.resetTo(nextIndex);
   }
 
@@ -135,9 +151,41 @@ final class EntrySender {
     log.getStorage().readCheckpoint(log.getSegments().getFirstStart().getIndex(), checkpoint -> {
       finishRead();
       if (!closed && fromIndex == nextIndex) {
-        checkpoint.ifPresentOrElse(destination::sendCheckpoint, () -> paused = true);
+        checkpoint.ifPresentOrElse(this::sendCheckpoint, () -> paused = true);
       }
     });
+  }
+
+  private void sendCheckpoint(RaftSnapshot checkpoint) {
+    int stateBytes = checkpoint.state().length;
+    if (stateBytes > MAX_MESSAGE_BYTES && context.host().getClusterFormat() >= FormatVersion.V4) {
+      transfer = context.transfers().startTransfer(nodeId, checkpoint);
+    } else if (stateBytes > MAX_UNDIVIDED_STATE_BYTES) {
+      paused = true;
+    } else {
+      destination.sendCheckpoint(checkpoint.tail().getIndex(), RaftSnapshot.CODEC.encode(checkpoint));
+    }
+  }
+
+  private void continueTransfer(CheckpointTransfers.Outgoing current) {
+    if (nextIndex > current.getBaseIndex()) {
+      closeTransfer();
+    } else if (current.isComplete()) {
+      closeTransfer();
+      destination.sendCheckpoint(current.getBaseIndex(), new byte[0]);
+    } else if (current.hasTimedOut()) {
+      closeTransfer();
+      paused = true;
+    } else if (!paused) {
+      current.sendParts();
+    }
+  }
+
+  private void closeTransfer() {
+    if (transfer != null) {
+      transfer.close();
+      transfer = null;
+    }
   }
 
   private void finishRead() {

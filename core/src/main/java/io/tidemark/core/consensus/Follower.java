@@ -119,7 +119,7 @@ final class Follower {
       case ConsensusMessage.Heartbeat heartbeat -> onHeartbeat(heartbeat);
       case ConsensusMessage.InstallSnapshot install -> {
         context.guard().mergeActivations(install.activations());
-        onInstallSnapshot(RaftSnapshot.CODEC.decode(install.checkpoint()));
+        context.transfers().takeCheckpoint(leaderId, install.checkpoint()).ifPresent(this::onInstallSnapshot);
       }
       default -> throw new IllegalArgumentException("envelope=" + envelope + " replicates nothing");
     }

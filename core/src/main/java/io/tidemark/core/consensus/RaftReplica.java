@@ -51,8 +51,9 @@ public final class RaftReplica {
     log = new ReplicaLog(config, host, storage, recovered);
     ActivationTable activations = new ActivationTable(log);
     guard = new RestartGuard(config, host, log, activations, durabilityMarkerStore);
-    context = new ConsensusContext(config, host, log, activations, guard, new Outbox(config, host, log, guard),
-        new ConsensusClock(host));
+    Outbox outbox = new Outbox(config, host, log, guard);
+    context = new ConsensusContext(config, host, log, activations, guard, outbox, new ConsensusClock(host),
+        new CheckpointTransfers(host, outbox));
     snapshots = new SnapshotRecovery(context);
     this.stateMachine = stateMachine;
     applier = new Applier(context, stateMachine, recovered.checkpoint());
@@ -322,6 +323,8 @@ public final class RaftReplica {
       case ConsensusMessage.FromLeader message when currentTerm -> followLeader(senderId, envelope, message, entries);
       case ConsensusMessage.Heartbeat _,ConsensusMessage.Announcement _ ->
           context.outbox().send(senderId, new ConsensusMessage.StaleTerm());
+      case ConsensusMessage.CheckpointPart part -> context.transfers().onPart(senderId, part);
+      case ConsensusMessage.CheckpointReceipt receipt -> context.transfers().onReceipt(receipt);
       case ConsensusMessage.EntryStream message ->
           readReplicaStreams.onMessage(senderId, message, entries, leader != null);
       case ConsensusMessage.ToLeader message when currentTerm && leader != null -> {
@@ -388,6 +391,7 @@ public final class RaftReplica {
     sendMessages();
     barriers.completeBarriers(getWatermarks().getVisible(), canServeReads());
     applier.reclaimSegments();
+    context.transfers().discardExpiredParts();
     log.trimCache(findUnneededIndex());
   }
 

@@ -1,7 +1,6 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.message.ConsensusMessage;
 import java.util.List;
 
@@ -17,7 +16,7 @@ final class ReadReplicaStream implements EntrySender.Destination {
     this.context = context;
     this.nodeId = nodeId;
     streamId = request.streamId();
-    sender = new EntrySender(context, this, request.receivedIndex() + 1);
+    sender = new EntrySender(context, this, nodeId, request.receivedIndex() + 1);
   }
 
   long getStreamId() {
@@ -65,10 +64,10 @@ final class ReadReplicaStream implements EntrySender.Destination {
   }
 
   @Override
-  public void sendCheckpoint(RaftSnapshot checkpoint) {
-    context.outbox().send(nodeId, new ConsensusMessage.StreamSnapshot(RaftSnapshot.CODEC.encode(checkpoint),
+  public void sendCheckpoint(long baseIndex, byte[] encoded) {
+    context.outbox().send(nodeId, new ConsensusMessage.StreamSnapshot(encoded,
         context.activations().getActivations()));
-    skipTo(checkpoint.tail().getIndex() + 1);
+    skipTo(baseIndex + 1);
   }
 
   private void skipTo(long index) {

@@ -1,7 +1,6 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.model.Membership;
 import java.util.List;
@@ -31,7 +30,8 @@ final class ReadReplicaStreams {
           receiver.onEntries(senderId, feed, entries);
       case ConsensusMessage.StreamSnapshot feed when isReceiving(isLeader) -> {
         context.guard().mergeActivations(feed.activations());
-        receiver.onCheckpoint(senderId, RaftSnapshot.CODEC.decode(feed.checkpoint()));
+        context.transfers().takeCheckpoint(senderId, feed.checkpoint())
+            .ifPresent(checkpoint -> receiver.onCheckpoint(senderId, checkpoint));
       }
       default -> {
         // This replica has stopped being a read replica.

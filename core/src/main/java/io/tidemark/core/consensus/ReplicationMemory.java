@@ -12,6 +12,11 @@ public interface ReplicationMemory {
   /** Changes the totals by amounts that may be negative. */
   void addBytes(long cachedDeltaBytes, long unflushedDeltaBytes);
 
+  /** Returns the budget for the sessions, consumers and answers of all replicas. */
+  default StateBudget getStateBudget() {
+    return new StateBudget(Integer.MAX_VALUE);
+  }
+
   /** Changes the heap that the node's tables for key conditions use. Returns what is left, which may be negative. */
   default long addKeyTableBytes(long deltaBytes) {
     return Long.MAX_VALUE;

@@ -1,7 +1,6 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.watermark.CommitPoint;
 import io.tidemark.core.watermark.DurablePoint;
 import io.tidemark.protocol.message.ConsensusMessage;
@@ -52,7 +51,7 @@ final class Replicator implements EntrySender.Destination {
     this.probing = probing;
     log = context.log();
     lastSent = log.getTail().position();
-    sender = new EntrySender(context, this, lastSent.index() + 1);
+    sender = new EntrySender(context, this, nodeId, lastSent.index() + 1);
     routes = new FollowerRoutes(context, nodeId, sender.getUnreceived());
     planner.addFollower(routes);
     frameTransitEndNanos = context.getNanoTime();
@@ -246,9 +245,8 @@ final class Replicator implements EntrySender.Destination {
   }
 
   @Override
-  public void sendCheckpoint(RaftSnapshot checkpoint) {
-    long baseIndex = checkpoint.tail().getIndex();
-    context.outbox().send(nodeId, new ConsensusMessage.InstallSnapshot(RaftSnapshot.CODEC.encode(checkpoint),
+  public void sendCheckpoint(long baseIndex, byte[] encoded) {
+    context.outbox().send(nodeId, new ConsensusMessage.InstallSnapshot(encoded,
         context.activations().getActivations()));
     restartAt(baseIndex + 1, true);
     sender.setPaused(true);

@@ -18,7 +18,9 @@ public enum EntryType {
   /** A {@link Membership}, which takes effect when it is appended. */
   MEMBERSHIP,
   /** The payload of {@link #DATA} with refusals of conditional appends, but without batches. Needs format 3. */
-  REFUSALS;
+  REFUSALS,
+  /** How many expirable sessions, refusals and answers the state keeps at this point. Needs format 4. */
+  STATE_LIMITS;
 
   /**
    * Returns whether a leader appends this type only after the first entry of its term has committed. The exception is

@@ -45,6 +45,7 @@ public final class Replica {
   private final LogStorage storage;
   private final LogState state;
   private final RaftReplica raft;
+  private final StateMemory stateMemory;
 
   private @Nullable Sequencer sequencer;
   private long announcedSegmentBytes;
@@ -63,6 +64,7 @@ public final class Replica {
     this.storage = storage;
     state = new LogState(descriptor, this::onEntryApplied);
     raft = new RaftReplica(config, host, storage, recovered, durabilityMarkerStore, state, founding);
+    stateMemory = new StateMemory(state, host.getReplicationMemory().getStateBudget());
   }
 
   public RaftReplica getRaft() {
@@ -146,6 +148,7 @@ public final class Replica {
   /** Does the work that events and time have made due. */
   public void drain() {
     raft.drain(() -> {
+      stateMemory.updateUsage(raft.getWatermarks().getVisible().getIndex(), host.getNanoTime());
       Sequencer current = updateSequencer();
       if (current != null) {
         current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
@@ -216,6 +219,7 @@ public final class Replica {
   /** Releases all buffers and fails all open requests. */
   public void close() {
     raft.close();
+    stateMemory.close();
     updateSequencer();
   }
 
@@ -273,12 +277,14 @@ public final class Replica {
     Sequencer previous = sequencer;
     if (previous != null && !previous.getLeader().equals(leader)) {
       sequencer = null;
+      stateMemory.forgetProposals();
       successorId = previous.getLeader().getTransfer().getTargetId();
       successorTerm = raft.getTerm();
       previous.failAll(createNotLeaderFailure());
     }
     if (sequencer == null && leader != null) {
-      sequencer = new Sequencer(leader, raft, state, new ConditionChecker(raft, state, host), this::propose);
+      sequencer =
+          new Sequencer(leader, raft, state, new ConditionChecker(raft, state, host), stateMemory, this::propose);
     }
     return sequencer;
   }

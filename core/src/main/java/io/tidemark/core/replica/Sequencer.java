@@ -65,6 +65,7 @@ final class Sequencer {
   private final RaftReplica raft;
   private final LogState state;
   private final ConditionChecker conditions;
+  private final StateMemory stateMemory;
   private final Consumer<Proposal> onRepropose;
   private final ProposalQueue queue = new ProposalQueue();
   private final Deque<PendingResponse> pendingResponses = new ArrayDeque<>();
@@ -85,8 +86,9 @@ final class Sequencer {
   /** The latest entry that may delete the log. Whether later proposals are refused is known once it is applied. */
   private long deletionIndex;
 
-  Sequencer(Leader leader, RaftReplica raft, LogState state, ConditionChecker conditions,
+  Sequencer(Leader leader, RaftReplica raft, LogState state, ConditionChecker conditions, StateMemory stateMemory,
       Consumer<Proposal> onRepropose) {
+    this.stateMemory = stateMemory;
     this.onRepropose = onRepropose;
     this.leader = leader;
     this.raft = raft;
@@ -118,7 +120,7 @@ final class Sequencer {
       return;
     }
     if (speculativeSessions == null) {
-      speculativeSessions = SessionTable.decode(state.getSessions().captureState().get());
+      speculativeSessions = state.getSessions().copyTable();
       segmentStartPosition = raft.getSegments().getLastStart().bytePosition();
     }
     if (state.getRetention().getFormatVersion() < clusterFormat) {
@@ -128,6 +130,7 @@ final class Sequencer {
     }
     long startPosition = leader.getTail().bytePosition();
     long visiblePosition = raft.getWatermarks().getVisible().tail().bytePosition();
+    appendStateLimits(speculativeSessions);
     while (!queue.isEmpty() && leader.canAppend() && deletionIndex <= raft.getWatermarks().getVisible().getIndex()
         && leader.getTail().bytePosition() + openBatchBytes - visiblePosition < window.getLimitBytes()) {
       switch (queue.removeNext()) {
@@ -183,6 +186,16 @@ final class Sequencer {
       proposedFormatVersion = formatVersion;
       byte[] payload = RetentionState.encodeLeaderCommand(state.getRetention().createFormatCommand(formatVersion));
       appendEntry(EntryType.LEADER_COMMAND, 0, leader.allocateFrame(payload.length).writeBytes(payload));
+    }
+  }
+
+  private void appendStateLimits(SessionTable sessions) {
+    if (state.getRetention().getFormatVersion() >= FormatVersion.V4 && leader.canAppend()) {
+      stateMemory.takeDueLimits(leader.getTail().getIndex() + 1).ifPresent(limits -> {
+        byte[] payload = LogState.LIMITS_CODEC.encode(limits);
+        appendEntry(EntryType.STATE_LIMITS, 0, leader.allocateFrame(payload.length).writeBytes(payload));
+        sessions.applyLimits(limits);
+      });
     }
   }
 
@@ -355,7 +368,8 @@ final class Sequencer {
     }
     if (request != null) {
       Optional<Response> answer = state.findCachedResponse(request).or(() -> state.getRetention()
-          .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()));
+          .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()))
+          .or(() -> stateMemory.admitCommand(request, raft.getMembership().voters().size()));
       if (answer.isPresent()) {
         refuse(control, addLeaderEpochId(request, answer.get()));
         return;

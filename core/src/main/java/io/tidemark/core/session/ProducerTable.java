@@ -246,7 +246,15 @@ public final class ProducerTable {
 
   private void storeProducer(Producer producer) {
     producers.putLast(producer.producerId(), producer);
-    if (producers.size() > MAX_PRODUCERS) {
+    expireProducers(MAX_PRODUCERS);
+  }
+
+  int getProducerCount() {
+    return producers.size();
+  }
+
+  void expireProducers(int maxCount) {
+    while (producers.size() > maxCount) {
       Producer oldest = producers.pollFirstEntry().getValue();
       expired.addProducer(oldest.producerId(), oldest.maxTimestamp());
     }

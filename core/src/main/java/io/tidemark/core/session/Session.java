@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.model.SessionInfo;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,9 @@ final class Session {
   record Image(long sessionId, long token, String name, boolean fenced, long nextSequence, long lastNumber,
       long lastUseOffset, List<Long> baseOffsets, SequenceRanges numbers, String owner, boolean deleted,
       List<BatchRefusals> refusals, int windowBatches) {}
+
+  static final int FIXED_HEAP_BYTES = 700;
+  private static final int ELEMENT_HEAP_BYTES = 64;
 
   private final long sessionId;
   private final long token;
@@ -142,6 +146,36 @@ final class Session {
     }
   }
 
+  int countRefusals() {
+    int count = 0;
+    for (BatchRefusals batch : refusals) {
+      count += batch.refusals().size();
+    }
+    return count;
+  }
+
+  /**
+   * Forgets the refusals of the oldest batches, until at least {@code count} are gone or none is left. Such a batch
+   * keeps an empty list, because its retry must not be answered as stored. Returns how many were forgotten.
+   */
+  int forgetRefusals(int count) {
+    int forgottenCount = 0;
+    List<BatchRefusals> kept = new ArrayList<>(refusals.size());
+    for (BatchRefusals batch : refusals) {
+      boolean isForgotten = forgottenCount < count;
+      forgottenCount += isForgotten ? batch.refusals().size() : 0;
+      kept.add(isForgotten ? new BatchRefusals(sessionId, batch.sequence(), batch.isComplete(), List.of()) : batch);
+    }
+    refusals = List.copyOf(kept);
+    return forgottenCount;
+  }
+
+  /** Returns about the heap of the session and its entries in the table, without the refused conditions. */
+  long estimateHeapBytes() {
+    return FIXED_HEAP_BYTES + 2L * (name.length() + owner.length())
+        + (long) ELEMENT_HEAP_BYTES * (numbers.runs().size() + refusals.size());
+  }
+
   boolean isFenced() {
     return fenced;
   }
@@ -225,7 +259,10 @@ final class Session {
   private Response repeatResponse(long sequence) {
     long baseOffset = baseOffsets[(int) (sequence % baseOffsets.length)];
     return findRefusals(sequence)
-        .<Response>map(batch -> new SessionResponse.PartlyAppended(baseOffset, batch.refusals()))
+        .<Response>map(batch -> batch.refusals().isEmpty()
+            ? Failure.of(ErrorCode.OUTCOME_UNKNOWN, "some conditions of batch " + sequence + " of session " + sessionId
+                + " were refused, and the log no longer remembers which; read it to find the stored records")
+            : new SessionResponse.PartlyAppended(baseOffset, batch.refusals()))
         .orElseGet(() -> new SessionResponse.Appended(baseOffset));
   }
 }

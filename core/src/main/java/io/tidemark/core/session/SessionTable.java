@@ -43,6 +43,8 @@ public final class SessionTable {
   private static final int MAX_LISTED_SESSIONS = 1024;
 
   private static final Codec<Image> CODEC = Codec.of(Image.class);
+  private static final Comparator<Session> EXPIRY_ORDER =
+      Comparator.comparingLong(Session::getLastUseOffset).thenComparingLong(Session::getSessionId);
 
   private record Image(List<Session.Image> sessions, ProducerTable.Image producers) {}
 
@@ -57,8 +59,20 @@ public final class SessionTable {
   private final ProducerTable producers = new ProducerTable();
 
   public static SessionTable decode(byte[] encoded) {
+    return restoreImage(CODEC.decode(encoded));
+  }
+
+  /** Returns an independent table with the same content. It shares the immutable refusals and numbers. */
+  public SessionTable copyTable() {
+    return restoreImage(createImage());
+  }
+
+  private Image createImage() {
+    return new Image(sessionsById.values().stream().map(Session::toImage).toList(), producers.toImage());
+  }
+
+  private static SessionTable restoreImage(Image image) {
     SessionTable table = new SessionTable();
-    Image image = CODEC.decode(encoded);
     image.sessions().forEach(session -> table.addSession(new Session(session)));
     table.producers.restoreImage(image.producers());
     return table;
@@ -66,8 +80,50 @@ public final class SessionTable {
 
   /** Returns an encoder of the present table, which later batches and commands do not affect. */
   public Supplier<byte[]> captureState() {
-    Image image = new Image(sessionsById.values().stream().map(Session::toImage).toList(), producers.toImage());
+    Image image = createImage();
     return () -> CODEC.encode(image);
+  }
+
+  /** Returns the counts of this table, with {@code answerCount}. */
+  public StateCounts countExpirable(int answerCount) {
+    return new StateCounts(countRefusals(), replacedSessions.size(), anonymousSessions.size(),
+        producers.getProducerCount(), answerCount);
+  }
+
+  /** Returns about the heap of the sessions, without their refused conditions and the Kafka producers. */
+  public long estimateSessionBytes() {
+    return sessionsById.values().stream().mapToLong(Session::estimateHeapBytes).sum();
+  }
+
+  /** Returns about the heap that opening {@code name} takes until the name is deleted. */
+  public long estimateNameBytes(String name, String actor) {
+    return name.isEmpty() || sessionsByName.containsKey(name) ? 0
+        : Session.FIXED_HEAP_BYTES + 2L * (name.length() + actor.length());
+  }
+
+  /** Expires what exceeds {@code limits}, least recently used first. Call it between entries. */
+  public void applyLimits(StateCounts limits) {
+    expireSessions(replacedSessions, limits.replacedSessionCount());
+    expireSessions(anonymousSessions, limits.anonymousSessionCount());
+    producers.expireProducers(limits.producerCount());
+    int excessCount = countRefusals() - limits.refusalCount();
+    // The holder of an open session is the likeliest to retry.
+    for (Session session : sessionsById.values().stream().filter(candidate -> candidate.countRefusals() > 0)
+        .sorted(Comparator.comparing((Session candidate) -> !candidate.isFenced()).thenComparing(EXPIRY_ORDER))
+        .toList()) {
+      excessCount -= session.forgetRefusals(excessCount);
+    }
+  }
+
+  private int countRefusals() {
+    return sessionsById.values().stream().mapToInt(Session::countRefusals).sum();
+  }
+
+  private void expireSessions(Set<Session> candidates, int maxCount) {
+    if (candidates.size() > maxCount) {
+      candidates.stream().sorted(EXPIRY_ORDER).limit(candidates.size() - maxCount).toList()
+          .forEach(this::removeSession);
+    }
   }
 
   /** Applies the command of {@code entry}. {@code maxRecordBytes} only goes into the response. */
@@ -103,8 +159,8 @@ public final class SessionTable {
     Session session = sessionsById.get(append.sessionId());
     if (session == null) {
       return Failure.of(ErrorCode.SESSION_EXPIRED, "session " + append.sessionId() + " is closed or has expired: a log"
-          + " keeps the " + MAX_EXPIRABLE_SESSIONS + " most recently used anonymous sessions. Open a new session;"
-          + " a named one never expires");
+          + " keeps the " + MAX_EXPIRABLE_SESSIONS + " most recently used anonymous or replaced sessions, and fewer"
+          + " on a node that is short of memory. Open a new session; a named one lasts until it is reopened");
     }
     if (isOtherSession(append.sessionId(), append.sessionToken())) {
       return Failure.of(ErrorCode.SESSION_EXPIRED, "session " + append.sessionId() + " was opened in a history that a"
@@ -189,6 +245,8 @@ public final class SessionTable {
     Session session = token == 0 ? null : sessionsByToken.get(token);
     if (session == null) {
       Session previous = sessionsByName.get(name);
+      // A closed session has no holder that could still ask for an answer.
+      boolean removesPrevious = previous != null && previous.isFenced() && formatVersion >= FormatVersion.V4;
       if (previous != null) {
         previous.fence();
       } else if (!name.isEmpty() && sessionsByName.size() >= MAX_NAMED_SESSIONS
@@ -205,6 +263,9 @@ public final class SessionTable {
               formatVersion >= FormatVersion.V3 && !name.isEmpty() ? actor : "", false, List.of(),
               formatVersion >= FormatVersion.V3 ? Limits.SESSION_WINDOW_BATCHES : 0));
       addSession(session);
+      if (previous != null && removesPrevious) {
+        removeSession(previous);
+      }
       // From format 2 on, replaced and anonymous sessions have a limit each, so neither kind displaces the other.
       if (formatVersion < FormatVersion.V2) {
         expireSession(Stream.concat(anonymousSessions.stream(), replacedSessions.stream()),
@@ -250,8 +311,7 @@ public final class SessionTable {
 
   private void expireSession(Stream<Session> candidates, int candidateCount) {
     if (candidateCount > MAX_EXPIRABLE_SESSIONS) {
-      candidates.min(Comparator.comparingLong(Session::getLastUseOffset).thenComparingLong(Session::getSessionId))
-          .ifPresent(this::removeSession);
+      candidates.min(EXPIRY_ORDER).ifPresent(this::removeSession);
     }
   }
 

@@ -49,14 +49,25 @@ public final class CommandDeduplicationTable {
       return Optional.of(toConclusive(answer.response()));
     }
     return firstIndex > 0 && firstIndex <= forgottenIndex
-        ? Optional.of(createExpiry("over " + capacity + " other commands were committed since this one was first sent"))
+        ? Optional.of(
+            createExpiry("over " + getAnswerCount() + " other commands were committed since this one was first sent"))
         : Optional.empty();
   }
 
   /** Does nothing for the token 0, or for one that has an answer. */
   public void cacheResponse(long token, Response response, long index) {
-    if (token != 0 && responsesByToken.putIfAbsent(token, new Answer(token, response, index)) == null
-        && responsesByToken.size() > capacity) {
+    if (token != 0 && responsesByToken.putIfAbsent(token, new Answer(token, response, index)) == null) {
+      forgetAnswers(capacity);
+    }
+  }
+
+  int getAnswerCount() {
+    return responsesByToken.size();
+  }
+
+  /** Keeps only the newest {@code maxCount} answers. */
+  void forgetAnswers(int maxCount) {
+    while (responsesByToken.size() > maxCount) {
       forgottenIndex = Math.max(forgottenIndex, responsesByToken.pollFirstEntry().getValue().index());
     }
   }

@@ -5,6 +5,7 @@ import io.tidemark.core.consensus.RecoveryTerms;
 import io.tidemark.core.consensus.StateMachine;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.retention.LogExtent;
@@ -12,6 +13,7 @@ import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.Preconditions;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.core.session.SessionTable;
+import io.tidemark.core.session.StateCounts;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.protocol.FormatVersion;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The replicated state of a log: its sessions, its retention state, and the responses to recent commands. */
 public final class LogState implements StateMachine {
+  /** For the payload of {@link EntryType#STATE_LIMITS}. */
+  public static final Codec<StateCounts> LIMITS_CODEC = Codec.of(StateCounts.class);
   static final Codec<LogRequest.Control> CONTROL_CODEC = Codec.of(LogRequest.Control.class);
 
   private static final int REMEMBERED_RESPONSE_COUNT = 512;
@@ -100,6 +104,10 @@ public final class LogState implements StateMachine {
 
   static Optional<LogTimes> decodeTimes(byte[] encoded) {
     return encoded.length == 0 ? Optional.empty() : IMAGE_CODEC.decode(encoded).times().map(LogTimes::restoreImage);
+  }
+
+  public StateCounts countExpirable() {
+    return sessions.countExpirable(Math.max(commands.getAnswerCount(), trimsAndSessions.getAnswerCount()));
   }
 
   public boolean remembersToken(long token) {
@@ -210,6 +218,13 @@ public final class LogState implements StateMachine {
         if (followsArchiveRestore || payload.mayFollowRestore()) {
           retention.applyPossibleRestore(entry.header(), leaderEpochId);
         }
+        yield Response.DONE;
+      }
+      case STATE_LIMITS -> {
+        StateCounts limits = LIMITS_CODEC.decode(entry.slicePayload());
+        sessions.applyLimits(limits);
+        commands.forgetAnswers(limits.answerCount());
+        trimsAndSessions.forgetAnswers(limits.answerCount());
         yield Response.DONE;
       }
       case REJOIN, MEMBERSHIP -> Response.DONE;

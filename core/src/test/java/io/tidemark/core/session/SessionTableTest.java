@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.ConditionRefusal;
 import io.tidemark.protocol.model.SequenceRanges;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -54,6 +55,36 @@ class SessionTableTest {
     assertThat(checkBatch(opened.sessionId(), 50 - windowBatches))
         .isEqualTo(new SessionResponse.Appended(150 - windowBatches));
     assertRefused(checkBatch(opened.sessionId(), 49 - windowBatches), ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  @Test
+  void reopeningANameRemovesItsClosedSessionButKeepsARunningOneFenced() {
+    long closedId = openSession("job", 1).sessionId();
+    applyCommand(new SessionCommand.CloseSession(closedId, 0));
+    long runningId = openSession("job", 2).sessionId();
+    openSession("job", 3);
+
+    assertThat(table.countExpirable(0).replacedSessionCount()).isOne();
+    assertRefused(checkBatch(runningId, 0), ErrorCode.SESSION_FENCED);
+    assertRefused(checkBatch(closedId, 0), ErrorCode.SESSION_EXPIRED);
+  }
+
+  @Test
+  void neverAnswersABatchWithForgottenRefusalsAsStored() {
+    long openId = openSession("open", 1).sessionId();
+    long closedId = openSession("closed", 2).sessionId();
+    var refusals = List.of(new ConditionRefusal(0, ConditionRefusal.Reason.KEY_CHANGED, 0));
+    for (long sessionId : List.of(openId, closedId)) {
+      table.recordRefusals(new BatchRefusals(sessionId, 0, false, refusals), sessionId);
+      table.recordBatch(sessionId, 0, LogRequest.NO_NUMBER, sessionId);
+    }
+    applyCommand(new SessionCommand.CloseSession(closedId, 0));
+
+    table.applyLimits(new StateCounts(1, 1, 1, 1, 1));
+    table = SessionTable.decode(table.captureState().get());
+
+    assertThat(checkBatch(openId, 0)).isEqualTo(new SessionResponse.PartlyAppended(openId, refusals));
+    assertRefused(checkBatch(closedId, 0), ErrorCode.OUTCOME_UNKNOWN);
   }
 
   @Test

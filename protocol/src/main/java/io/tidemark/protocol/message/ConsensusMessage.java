@@ -14,7 +14,8 @@ public sealed interface ConsensusMessage {
   /** Returns whether the message is part of a stream of entries, where overtaking them would look like a loss. */
   default boolean isOrderedWithEntries() {
     return this instanceof AppendEntries || this instanceof RoutedEntries || this instanceof ForwardEntries
-        || this instanceof InstallSnapshot || this instanceof StreamEntries || this instanceof StreamSnapshot;
+        || this instanceof InstallSnapshot || this instanceof StreamEntries || this instanceof StreamSnapshot
+        || this instanceof CheckpointPart;
   }
 
   /** Sent only by the leader of the envelope's term. */
@@ -87,6 +88,7 @@ public sealed interface ConsensusMessage {
   /**
    * Replaces the follower's log with the encoded state checkpoint.
    *
+   * @param checkpoint empty for the one that the sender has just sent as {@link CheckpointPart}s
    * @param activations the newest activation of each node that the leader knows, in place of the skipped entries
    */
   @WireTag(7)
@@ -121,6 +123,14 @@ public sealed interface ConsensusMessage {
   /** The bytes of a large frame from the leader keep arriving, and entries may wait behind it. Needs format 3. */
   @WireTag(163)
   record FrameArriving() implements ToLeader {}
+
+  /** The bytes from {@code position} of an encoded state checkpoint. Valid in any term. Needs format 4. */
+  @WireTag(164)
+  record CheckpointPart(long transferId, int totalBytes, int position, byte[] bytes) implements ConsensusMessage {}
+
+  /** Answers a {@link CheckpointPart} with the size of the prefix that the receiver holds. */
+  @WireTag(165)
+  record CheckpointReceipt(long transferId, int receivedBytes) implements ConsensusMessage {}
 
   /** Tells the follower to campaign now. */
   @WireTag(8)

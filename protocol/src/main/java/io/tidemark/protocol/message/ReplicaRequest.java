@@ -80,9 +80,16 @@ public sealed interface ReplicaRequest extends LogRequest {
   @WireTag(50)
   record FetchEntries(long logId, long fromIndex, LogPosition committed) implements ReplicaRequest {}
 
-  /** Reads a state checkpoint for a peer's repair. Answered with {@link Response.Done} and its encoding as payload. */
+  /**
+   * Reads a state checkpoint for a peer's repair. Answered with {@link Response.Done} and up to {@code maxBytes} of its
+   * encoding from {@code position} as payload. Before format 4 both are 0 or ignored, which means the whole.
+   */
   @WireTag(51)
-  record FetchRaftSnapshot(long logId, long index) implements ReplicaRequest {}
+  record FetchRaftSnapshot(long logId, long index, int position, int maxBytes) implements ReplicaRequest {
+    public FetchRaftSnapshot(long logId, long index) {
+      this(logId, index, 0, 0);
+    }
+  }
 
   /**
    * Sets the membership that the log moves to. The leader answers at once with {@link StatusResponse.MembershipReport},

@@ -89,8 +89,12 @@ final class LogPlacer {
     List<Integer> nodeIds = votersByName.values().stream().flatMap(List::stream).distinct().toList();
     long expectedCount = nodeIds.stream().filter(nodeId -> context.layout.getNode(nodeId).getNode().up()).count();
     Map<Integer, Long> processNonces = new TreeMap<>();
+    Map<Integer, Long> maxReplicaCounts = new TreeMap<>();
     return CompletableFuture.allOf(nodeIds.stream().map(nodeId -> nodes.probeNode(nodeId)
-        .thenAccept(answer -> answer.ifPresent(node -> processNonces.put(nodeId, node.processNonce()))))
+        .thenAccept(answer -> answer.ifPresent(node -> {
+          processNonces.put(nodeId, node.processNonce());
+          maxReplicaCounts.put(nodeId, node.maxReplicaCount());
+        })))
         .toArray(CompletableFuture[]::new)).thenCompose(_ -> {
           requireOpen();
           if (processNonces.size() < expectedCount && attemptCount < MAX_PLACEMENT_ATTEMPTS
@@ -98,6 +102,7 @@ final class LogPlacer {
             return placeLog();
           }
           votersByName.forEach((name, voters) -> requireMajority(name, voters, processNonces.keySet()));
+          maxReplicaCounts.forEach(this::requireReplicaCapacity);
           return reserveAndRecord(nodeIds.stream().collect(
               Collectors.toMap(nodeId -> nodeId, nodeId -> listNonces(nodeId, processNonces.get(nodeId)))));
         });
@@ -107,6 +112,17 @@ final class LogPlacer {
   private List<Long> listNonces(int nodeId, @Nullable Long processNonce) {
     return Stream.concat(Stream.ofNullable(processNonce),
         nodes.findEntry(nodeId).stream().map(NodeEntry::bootNonce).filter(nonce -> nonce != 0)).toList();
+  }
+
+  /** The layout includes this creation, and the others in progress. */
+  private void requireReplicaCapacity(int nodeId, long maxReplicaCount) {
+    int replicaCount = context.layout.getNode(nodeId).getLogIds().size();
+    if (maxReplicaCount > 0 && replicaCount > maxReplicaCount) {
+      throw TidemarkException.of(ErrorCode.LIMIT_EXCEEDED,
+          "log '" + request.name() + "' would give node " + nodeId + " "
+              + replicaCount + " replicas, but its limit of open files and its heap allow " + maxReplicaCount
+              + "; create fewer partitions, delete logs, add nodes, or raise 'ulimit -n' or the heap");
+    }
   }
 
   private static void requireMajority(String name, List<Integer> voters, Set<Integer> answeringIds) {

@@ -1,7 +1,6 @@
 package io.tidemark.server.repair;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.RaftSnapshot;
@@ -21,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -85,7 +85,7 @@ public final class RepairService implements ReplicaService {
           entries -> respondWith(entries.stream().map(Entry::retainFrame).toList(), responder));
       case ReplicaRequest.FetchRaftSnapshot fetch ->
           context.store().readCheckpoint(fetch.index(), checkpoint -> respondWith(
-              checkpoint.stream().map(RaftSnapshot.CODEC::encode).map(Unpooled::wrappedBuffer).toList(), responder));
+              checkpoint.map(found -> CheckpointFetch.slicePart(found, fetch)).orElse(List.of()), responder));
       default -> {
         return false;
       }
@@ -135,7 +135,7 @@ public final class RepairService implements ReplicaService {
     repairing = true;
     LogRequest fetch = pendingFetches.iterator().next();
     NodeInfo peer = peers.get(Math.floorMod(failedFetchCount, peers.size()));
-    context.client().callNode(peer, fetch, List.of(), FETCH_TIMEOUT, (response, payload) -> {
+    BiConsumer<Response, ByteBuf> onResponse = (response, payload) -> {
       if (closed) {
         return;
       }
@@ -149,7 +149,12 @@ public final class RepairService implements ReplicaService {
             e.toString());
       }
       onFetchFailed(fetch, peers.size());
-    });
+    };
+    if (fetch instanceof ReplicaRequest.FetchRaftSnapshot checkpoint) {
+      new CheckpointFetch(context, peer, checkpoint.index(), FETCH_TIMEOUT, onResponse).fetchNextPart();
+    } else {
+      context.client().callNode(peer, fetch, List.of(), FETCH_TIMEOUT, onResponse::accept);
+    }
   }
 
   /** Returns false if the payload is of no use. */

@@ -32,11 +32,11 @@ import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.NodeSpace;
+import io.tidemark.server.runtime.ReplicaLimit;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.storage.fs.DiskFullException;
-import io.tidemark.storage.fs.UnreadableBlockException;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
 import java.io.IOException;
@@ -100,6 +100,8 @@ public final class LogReplica {
     eventLoop = loop.eventLoop();
     this.spaceAccount = spaceAccount;
     stopped.thenRun(() -> spaceAccount.setUsedBytes(0));
+    services.resources().getReplicaLimit().addReplica(descriptor.logId());
+    stopped.thenRun(() -> services.resources().getReplicaLimit().removeReplica(descriptor.logId()));
     discardedFiles =
         new DiscardedFiles(descriptor, dataDirectory, eventLoop, environment.storage().maintenanceExecutor());
     fullDisk = new FullDiskStatus(dataDirectory, eventLoop, environment.storage().maintenanceExecutor());
@@ -301,19 +303,15 @@ public final class LogReplica {
     });
   }
 
-  /**
-   * Only a full disk and a failed read are retried: after any other failed write or flush, the kernel's view of the
-   * files is unreliable.
-   */
+  /** Restarts the replica after one of the {@link RetriableProblems}, and otherwise stops the node. */
   void onStorageFailure(IOException cause) {
     if (cause instanceof DiskFullException) {
-      fullDisk.recordFailure(describeFullDisk(cause),
-          run == null ? 0 : run.getReplica().getRaft().getTail().getIndex());
-      restart(describeFullDisk(cause));
-    } else if (cause instanceof UnreadableBlockException) {
-      restart(describeUnreadableBlock(cause));
+      String problem = RetriableProblems.describeFullDisk(config.dataDirectory(), cause);
+      fullDisk.recordFailure(problem, run == null ? 0 : run.getReplica().getRaft().getTail().getIndex());
+      restart(problem);
     } else {
-      environment.onFatalError().accept(cause);
+      RetriableProblems.describeFailedAccess(cause).ifPresentOrElse(this::restart,
+          () -> environment.onFatalError().accept(cause));
     }
   }
 
@@ -393,6 +391,12 @@ public final class LogReplica {
     if (stopping) {
       return;
     }
+    ReplicaLimit limit = services.resources().getReplicaLimit();
+    if (!limit.tryAdmitReplica(descriptor.logId())) {
+      reportFailure(RetriableProblems.describeReplicaLimit(limit.getMaxOpenCount()));
+      eventLoop.schedule(REOPEN_DELAY_NANOS, () -> openStore(permission, initial));
+      return;
+    }
     filesInUse = true;
     StoreEvents events = new StoreEvents(this, eventLoop, environment.onFatalError());
     environment.storage().maintenanceExecutor().execute(() -> {
@@ -417,20 +421,21 @@ public final class LogReplica {
         ReplicaStore store = dataDirectory.openReplica(descriptor, events, events);
         events.execute(() -> startRun(store, durabilityMarkerStore, events, founding));
       } catch (DiskFullException e) {
+        String problem = RetriableProblems.describeFullDisk(config.dataDirectory(), e);
         eventLoop.execute(() -> {
-          fullDisk.recordFailure(describeFullDisk(e), 0);
-          reportFailure(describeFullDisk(e));
-          onFilesReleased();
-        });
-      } catch (UnreadableBlockException e) {
-        eventLoop.execute(() -> {
-          reportFailure(describeUnreadableBlock(e));
-          onFilesReleased();
+          fullDisk.recordFailure(problem, 0);
+          onOpeningFailed(problem);
         });
       } catch (IOException | RuntimeException | Error e) {
-        environment.onFatalError().accept(e);
+        RetriableProblems.describeFailedAccess(e).ifPresentOrElse(
+            problem -> eventLoop.execute(() -> onOpeningFailed(problem)), () -> environment.onFatalError().accept(e));
       }
     });
+  }
+
+  private void onOpeningFailed(String problem) {
+    reportFailure(problem);
+    onFilesReleased();
   }
 
   private void startRun(ReplicaStore store, DurabilityMarkerStore durabilityMarkerStore, StoreEvents events,
@@ -472,15 +477,6 @@ public final class LogReplica {
       failureReason = reason;
       LOGGER.error("log {}: the replica is stopped and keeps retrying: {}", descriptor.name(), reason);
     }
-  }
-
-  private String describeFullDisk(IOException cause) {
-    return "the disk is full; free space on the file system of " + config.dataDirectory() + " (" + cause.getMessage()
-        + ")";
-  }
-
-  private static String describeUnreadableBlock(IOException cause) {
-    return "a block is unreadable; check the disk (" + cause.getMessage() + ")";
   }
 
   private Failure createUnavailableFailure() {

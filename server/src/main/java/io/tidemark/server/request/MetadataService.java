@@ -63,6 +63,7 @@ public final class MetadataService {
   private final long processNonce;
   private final long bootNonce;
   private final long capacityBytes;
+  private final long maxReplicaCount;
   private final int formatVersion;
   private final WarmUpControl warmUp;
   private final Consumer<Throwable> onFatalError;
@@ -97,6 +98,7 @@ public final class MetadataService {
     eventLoop = loop.eventLoop();
     warmUp = environment.warmUp();
     onFatalError = environment.onFatalError();
+    maxReplicaCount = replicas.getResources().getReplicaLimit().getMaxPlacedCount();
     formatVersion = environment.formatVersion();
     processNonce = environment.random().nextLong() | 1;
     bootNonce = replicas.getBootNonce();
@@ -240,7 +242,8 @@ public final class MetadataService {
   private Response describeNode() {
     return new StatusResponse.NodeDescription(config.clusterId(), config.getOwnNode(), processNonce, capacityBytes,
         locator.getAdvertisedLocation(), locator.getMembership(), warmUp.isRunning(), formatVersion,
-        founding.describeFounding(), nodeDirectory.getIdentity().suggestUuid(), bootNonce);
+        founding.describeFounding(), nodeDirectory.getIdentity().suggestUuid(), bootNonce,
+        maxReplicaCount);
   }
 
   private void runTick() {

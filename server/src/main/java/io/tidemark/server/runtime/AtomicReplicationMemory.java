@@ -1,16 +1,19 @@
 package io.tidemark.server.runtime;
 
 import io.tidemark.core.consensus.ReplicationMemory;
+import io.tidemark.core.consensus.StateBudget;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Thread-safe, because the replicas of a node run on several event loops. */
 final class AtomicReplicationMemory implements ReplicationMemory {
   private final long limitBytes;
+  private final StateBudget stateBudget;
   private final AtomicLong cachedBytes = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
   private final AtomicLong freeKeyTableBytes;
 
-  AtomicReplicationMemory(long limitBytes, long keyTableLimitBytes) {
+  AtomicReplicationMemory(long limitBytes, long keyTableLimitBytes, long stateLimitBytes) {
+    stateBudget = new StateBudget(stateLimitBytes);
     this.limitBytes = limitBytes;
     freeKeyTableBytes = new AtomicLong(keyTableLimitBytes);
   }
@@ -34,6 +37,11 @@ final class AtomicReplicationMemory implements ReplicationMemory {
   public void addBytes(long cachedDeltaBytes, long unflushedDeltaBytes) {
     cachedBytes.addAndGet(cachedDeltaBytes);
     unflushedBytes.addAndGet(unflushedDeltaBytes);
+  }
+
+  @Override
+  public StateBudget getStateBudget() {
+    return stateBudget;
   }
 
   @Override

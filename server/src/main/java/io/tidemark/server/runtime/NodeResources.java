@@ -18,6 +18,7 @@ public final class NodeResources {
   private static final int OPEN_REQUEST_BYTES = 1 << 10;
 
   private final ResourceLimits limits;
+  private final ReplicaLimit replicaLimit;
   private final ReplicationMemory replicationMemory;
   private final MemoryQuota requestQuota;
   private final long maxDelayedBytes;
@@ -37,7 +38,9 @@ public final class NodeResources {
   /** A reader that holds memory for which others wait is disconnected after {@code readStallSeconds}. */
   public NodeResources(ResourceLimits limits, EventLoop timerLoop, int readStallSeconds) {
     this.limits = limits;
-    replicationMemory = new AtomicReplicationMemory(limits.directBytes() / 8, limits.heapBytes() / 8);
+    replicaLimit = new ReplicaLimit(limits);
+    replicationMemory =
+        new AtomicReplicationMemory(limits.directBytes() / 8, limits.heapBytes() / 8, limits.heapBytes() / 6);
     requestQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
     maxDelayedBytes = limits.directBytes() / 16;
     readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop, readStallSeconds);
@@ -48,6 +51,10 @@ public final class NodeResources {
     openRequestLimit = new OpenRequestLimit(limits.heapBytes() / 16 / OPEN_REQUEST_BYTES);
     responseBudget = new ResponseBudget(Math.max(limits.directBytes() / 16, Limits.MAX_FRAME_BYTES / 2),
         () -> readQuota.getReferencedBytes() + catalogReadQuota.getReferencedBytes());
+  }
+
+  public ReplicaLimit getReplicaLimit() {
+    return replicaLimit;
   }
 
   public ReplicationMemory getReplicationMemory() {
@@ -108,7 +115,7 @@ public final class NodeResources {
 
   /** Returns how many admitted connections of clients the descriptors allow. */
   public long getMaxClientCount() {
-    return limits.descriptorCount() / 2;
+    return replicaLimit.getMaxClientCount();
   }
 
   /** Returns how many connections that are not yet admitted the descriptors allow. */

@@ -84,7 +84,8 @@ public final class ConnectionLimiter {
           }
           if (clientCount >= resources.getMaxClientCount()) {
             return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the node has " + clientCount
-                + " connections of clients, half of its limit of open files; close some, or raise 'ulimit -n'"));
+                + " connections of clients, all that its limit of open files allows; close some, or raise"
+                + " 'ulimit -n'"));
           }
           Optional<UserUsage> userUsage = isOnBehalf ? Optional.empty() : quotas.findUsage(identity);
           Optional<Failure> refusal = userUsage.flatMap(UserUsage::admitConnection);

@@ -33,6 +33,8 @@ enum Libc {
   static final int EACCES = 13;
   static final int EEXIST = 17;
   static final int EINVAL = 22;
+  static final int ENFILE = 23;
+  static final int EMFILE = 24;
   static final int ENOSPC = 28;
   static final int ENODATA = 61;
   static final int EBADMSG = 74;
@@ -104,6 +106,7 @@ enum Libc {
     throw switch (errno) {
       case ENOENT -> new NoSuchFileException(path.toString(), null, reason);
       case EACCES -> new AccessDeniedException(path.toString(), null, reason);
+      case EMFILE, ENFILE -> new OpenFileLimitException(path + ": " + reason);
       case ENOSPC, EDQUOT -> new DiskFullException(path + ": " + reason);
       // Direct I/O reports a medium error as ENODATA and failed integrity data as EILSEQ. File systems report their own
       // failed checks as EBADMSG or EUCLEAN.

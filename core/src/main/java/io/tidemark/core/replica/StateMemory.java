@@ -1,0 +1,164 @@
+package io.tidemark.core.replica;
+
+import io.tidemark.core.consensus.StateBudget;
+import io.tidemark.core.retention.ConsumerMemory;
+import io.tidemark.core.session.StateCounts;
+import io.tidemark.core.state.LogState;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.SessionCommand;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.Optional;
+
+/**
+ * Counts one replica's state in the node's {@link StateBudget}, and tells a leader how to keep within it.
+ *
+ * <p>
+ * A log within its equal share is never restricted. While the node exceeds its budget, the other logs forget what only
+ * serves late retries. At twice the budget they also expire what may be in use, and refuse what cannot expire.
+ */
+final class StateMemory {
+  /** Per log, whatever the node's budget: 256 batches in which every condition is refused. */
+  static final int MAX_REFUSAL_COUNT = 1 << 19;
+  static final long MEASUREMENT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** The components of {@link StateCounts}, in their order. */
+  private enum Kind {
+    REFUSAL(40, 256), REPLACED_SESSION(700, 16), ANONYMOUS_SESSION(700, 16), PRODUCER(400, 16), ANSWER(400, 32);
+
+    final int heapBytes;
+    final int minCount;
+
+    Kind(int heapBytes, int minCount) {
+      this.heapBytes = heapBytes;
+      this.minCount = minCount;
+    }
+
+    int getCount(StateCounts counts) {
+      return switch (this) {
+        case REFUSAL -> counts.refusalCount();
+        case REPLACED_SESSION -> counts.replacedSessionCount();
+        case ANONYMOUS_SESSION -> counts.anonymousSessionCount();
+        case PRODUCER -> counts.producerCount();
+        case ANSWER -> counts.answerCount();
+      };
+    }
+
+    long estimateBytes(StateCounts counts) {
+      return (long) heapBytes * getCount(counts);
+    }
+
+    /** Returns the limit of this kind in an entry that halves {@code halved}. */
+    int chooseLimit(Kind halved, StateCounts counts) {
+      return this == halved ? Math.max(minCount, getCount(counts) / 2) : Integer.MAX_VALUE;
+    }
+  }
+
+  private final LogState state;
+  private final StateBudget budget;
+  private StateCounts counts = new StateCounts(0, 0, 0, 0, 0);
+  private long measuredBytes;
+  private long measuredIndex = -1;
+  private long measuredNanos;
+  /** The growth by the commands that were admitted since the last measurement. */
+  private long admittedBytes;
+  /** The last entry with limits. No other follows until its effect is measured. */
+  private long limitsIndex;
+  private boolean isClosed;
+
+  StateMemory(LogState state, StateBudget budget) {
+    this.state = state;
+    this.budget = budget;
+    budget.addUsage(0, 1);
+  }
+
+  /** Measures the state if it has changed, and not too often, since that visits every session and consumer. */
+  void updateUsage(long appliedIndex, long nowNanos) {
+    boolean isAwaited = measuredIndex < limitsIndex && limitsIndex <= appliedIndex;
+    if (isClosed || appliedIndex == measuredIndex
+        || measuredIndex >= 0 && !isAwaited && nowNanos - measuredNanos < MEASUREMENT_INTERVAL_NANOS) {
+      return;
+    }
+    long previousBytes = measuredBytes + admittedBytes;
+    counts = state.countExpirable();
+    measuredBytes = state.getSessions().estimateSessionBytes() + ConsumerMemory.estimateUsedBytes(state.getRetention())
+        + Kind.REFUSAL.estimateBytes(counts) + Kind.PRODUCER.estimateBytes(counts) + Kind.ANSWER.estimateBytes(counts);
+    measuredIndex = appliedIndex;
+    measuredNanos = nowNanos;
+    admittedBytes = 0;
+    budget.addUsage(measuredBytes + admittedBytes - previousBytes, 0);
+  }
+
+  /** Returns the limits that the leader should append as entry {@code index}, if any. The caller must append them. */
+  Optional<StateCounts> takeDueLimits(long index) {
+    if (measuredIndex < limitsIndex) {
+      return Optional.empty();
+    }
+    Optional<Kind> halved = counts.refusalCount() > MAX_REFUSAL_COUNT ? Optional.of(Kind.REFUSAL) : chooseHalvedKind();
+    if (halved.isPresent()) {
+      limitsIndex = index;
+    }
+    return halved.map(kind -> new StateCounts(Kind.REFUSAL.chooseLimit(kind, counts),
+        Kind.REPLACED_SESSION.chooseLimit(kind, counts), Kind.ANONYMOUS_SESSION.chooseLimit(kind, counts),
+        Kind.PRODUCER.chooseLimit(kind, counts), Kind.ANSWER.chooseLimit(kind, counts)));
+  }
+
+  /**
+   * Returns the refusal of a command that adds a session name or consumers for which the node has no room. Otherwise
+   * it counts them at once, {@code voterCount} times, because the leaders on other nodes admit commands meanwhile.
+   */
+  Optional<Failure> admitCommand(LogRequest.Control request, int voterCount) {
+    long addedBytes = request.command() instanceof SessionCommand.OpenSession(String name)
+        ? state.getSessions().estimateNameBytes(name, request.actor())
+        : ConsumerMemory.estimateAddedBytes(state.getRetention(), request.command());
+    if (addedBytes == 0) {
+      return Optional.empty();
+    }
+    if (!isExhausted(addedBytes)) {
+      admittedBytes += addedBytes * voterCount;
+      budget.addUsage(addedBytes * voterCount, 0);
+      return Optional.empty();
+    }
+    return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the leader's node has no memory for more session names or"
+        + " consumers of this log, whose state takes " + Units.formatSize(measuredBytes) + " of "
+        + Units.formatSize(budget.getUsedBytes()) + " for all logs. Delete session names, unregister consumers,"
+        + " use fewer shards or partitions, or give the nodes a larger heap"));
+  }
+
+  /** Call it when a leadership ends, whose last entries may never be applied. */
+  void forgetProposals() {
+    limitsIndex = 0;
+  }
+
+  void close() {
+    if (!isClosed) {
+      isClosed = true;
+      budget.addUsage(-measuredBytes - admittedBytes, -1);
+    }
+  }
+
+  private Optional<Kind> chooseHalvedKind() {
+    if (measuredBytes <= budget.getShareBytes() || budget.getUsedBytes() <= budget.getLimitBytes()) {
+      return Optional.empty();
+    }
+    return findLargest(Kind.REFUSAL, Kind.REPLACED_SESSION).or(
+        () -> isExhausted(0) ? findLargest(Kind.ANSWER, Kind.ANONYMOUS_SESSION, Kind.PRODUCER) : Optional.empty());
+  }
+
+  /** A kind with a small part of the state is spared, since halving it would not help. */
+  private Optional<Kind> findLargest(Kind... kinds) {
+    return Arrays.stream(kinds)
+        .filter(kind -> kind.getCount(counts) >= 2 * kind.minCount && kind.estimateBytes(counts) >= measuredBytes / 8)
+        .max(Comparator.comparingLong(kind -> kind.estimateBytes(counts)));
+  }
+
+  private boolean isExhausted(long addedBytes) {
+    long ownBytes = measuredBytes + addedBytes;
+    return ownBytes > budget.getLimitBytes() || ownBytes > budget.getShareBytes()
+        && budget.getUsedBytes() + addedBytes > 2 * budget.getLimitBytes();
+  }
+}

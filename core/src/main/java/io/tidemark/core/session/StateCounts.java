@@ -1,0 +1,11 @@
+package io.tidemark.core.session;
+
+/**
+ * The numbers of the things in a log's state that can expire. As the payload of an entry, whose encoding is a disk
+ * format, it says how many of each the log keeps.
+ *
+ * @param refusalCount the refused conditions that sessions remember for retries
+ * @param answerCount the answers to commands, in the fuller of the two tables
+ */
+public record StateCounts(int refusalCount, int replacedSessionCount, int anonymousSessionCount, int producerCount,
+    int answerCount) {}

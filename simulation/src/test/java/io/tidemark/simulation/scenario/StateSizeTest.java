@@ -1,0 +1,130 @@
+package io.tidemark.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.consensus.ReplicaEvent;
+import io.tidemark.core.consensus.StateBudget;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.server.runtime.ResourceLimits;
+import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.network.MessageRule;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The replicated state stays within a node's heap, and reaches a replica whatever its size. */
+@Tag("long")
+class StateSizeTest extends MoveScenario {
+  private static final long HEAP_BYTES = 3 << 20;
+
+  private long lastToken = 1L << 40;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsALargeCheckpointInPartsDespiteLosses(boolean isReadReplica) {
+    SimulatedNode receiver = isReadReplica ? findSpareBeside(nodeB) : nodeE;
+    if (isReadReplica) {
+      startMove(List.of(), List.of(receiver), List.of());
+      awaitPlacement();
+      cluster.awaitConvergence(logId);
+    }
+    receiver.kill();
+    updateSettings(Map.of("segment-bytes", "2MiB"));
+    openSessions("x".repeat(2000), IntStream.range(0, 600).mapToObj(index -> "job-" + index).toList());
+    long endOffset = getCommittedLog().getCommitOffset();
+    for (int count = 0; count < 40; count++) {
+      cluster.awaitResult(producer.startAppend(512 << 10));
+    }
+    publishSnapshot();
+    trimLog();
+    runUntil("the deletion of segments", () -> getStatus(nodeA).firstStoredOffset() > endOffset);
+    cluster.runFor(OBSERVATION_TIME);
+    AtomicInteger partCount = new AtomicInteger();
+    MessageRule losses = cluster.getNetwork().addRule(frame -> frame.message() instanceof PeerMessage.Consensus envelope
+        && envelope.body() instanceof ConsensusMessage.CheckpointPart && partCount.incrementAndGet() % 30 == 5);
+
+    receiver.start();
+    cluster.awaitConvergence(logId);
+
+    assertThat(losses.getMatchCount()).isPositive();
+    assertThat(countEvents(ReplicaEvent.CHECKPOINT_INSTALLED)).isOne();
+    assertThat(receiver.findReplica(logId).orElseThrow().listSessions("").sessions()).hasSize(600);
+    losses.remove();
+  }
+
+  @Test
+  void expiresReplacedSessionsOnceTheNodeExceedsItsBudget() {
+    limitHeap();
+
+    for (int round = 0; round < 30; round++) {
+      assertThat(openSessions("operator", IntStream.range(0, 60).mapToObj(index -> "checkout-" + index).toList()))
+          .allMatch(SessionResponse.SessionOpened.class::isInstance);
+    }
+
+    assertThat(cluster.getMembers(logId)).allSatisfy(
+        node -> assertThat(getBudget(node).getUsedBytes()).isLessThan(getBudget(node).getLimitBytes() * 5 / 4));
+  }
+
+  @Test
+  void refusesNamesAndShardsBeyondTheBudgetButServesOtherLogs() {
+    limitHeap();
+    Response shards = cluster.awaitResult(sendCommand(cluster.awaitLeader(logId),
+        new ConsumerCommand.RegisterConsumer("billing", 0, false, "", "", Optional.empty(), RecordFilter.ALL, 1024,
+            false)));
+    assertThat(shards).matches(StateSizeTest::isLimitExceeded);
+
+    List<Response> responses = IntStream.range(0, 20).boxed().flatMap(round -> openSessions("x".repeat(2000),
+        IntStream.range(0, 10).mapToObj(index -> "job-" + round + "-" + index).toList()).stream()).toList();
+
+    assertThat(responses.getFirst()).isInstanceOf(SessionResponse.SessionOpened.class);
+    assertThat(responses.getLast()).matches(StateSizeTest::isLimitExceeded);
+    assertThat(openSessions("operator", List.of("job-0-0")).getFirst())
+        .isInstanceOf(SessionResponse.SessionOpened.class);
+    assertThat(cluster.awaitResult(client.commitCommand(cluster.createLog("other", Map.of()),
+        new SessionCommand.OpenSession("job")))).isInstanceOf(SessionResponse.SessionOpened.class);
+  }
+
+  private static boolean isLimitExceeded(Response response) {
+    return response instanceof Failure failure && failure.code() == ErrorCode.LIMIT_EXCEEDED;
+  }
+
+  private static StateBudget getBudget(SimulatedNode node) {
+    return node.getResources().getReplicationMemory().getStateBudget();
+  }
+
+  private void limitHeap() {
+    cluster.getMembers(logId)
+        .forEach(node -> node.setResourceLimits(new ResourceLimits(HEAP_BYTES, Long.MAX_VALUE, Long.MAX_VALUE)));
+    cluster.getMembers(logId).forEach(this::restartNode);
+    cluster.runFor(OBSERVATION_TIME);
+    cluster.awaitConvergence(logId);
+  }
+
+  /** Returns once the replicas have measured the result. */
+  private List<Response> openSessions(String actor, List<String> names) {
+    SimulatedNode leader = cluster.awaitLeader(logId);
+    long firstIndex = getCommittedLog().getCommitIndex() + 1;
+    List<CompletableFuture<Response>> responses = names.stream().map(name -> sendRequest(leader,
+        new LogRequest.Control(logId, ++lastToken, actor, new SessionCommand.OpenSession(name), firstIndex))).toList();
+    List<Response> results = responses.stream().map(cluster::awaitResult).toList();
+    cluster.runFor(Duration.ofMillis(400));
+    return results;
+  }
+}
