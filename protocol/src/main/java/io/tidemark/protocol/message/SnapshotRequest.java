@@ -11,14 +11,24 @@ public sealed interface SnapshotRequest extends LogRequest {
    * failure or lost connection it aborts the upload and starts a new one.
    */
   @WireTag(27)
-  record WriteSnapshotChunk(long logId, long snapshotId, long position) implements SnapshotRequest {}
+  record WriteSnapshotChunk(long logId, long snapshotId, long position, String actor) implements SnapshotRequest {
+    /** Leaves {@code actor} to the node, which sets it under TLS. */
+    public WriteSnapshotChunk(long logId, long snapshotId, long position) {
+      this(logId, snapshotId, position, "");
+    }
+  }
 
   /**
    * Completes an upload. Answered with {@link SnapshotResponse.SnapshotPublished} once a majority has flushed the bytes
    * and the manifest is committed. Any later leader gives the same answer if the manifest was committed.
    */
   @WireTag(28)
-  record FinishSnapshot(long logId, long snapshotId, String sha256) implements SnapshotRequest {}
+  record FinishSnapshot(long logId, long snapshotId, String sha256, String actor) implements SnapshotRequest {
+    /** Leaves {@code actor} to the node, which sets it under TLS. */
+    public FinishSnapshot(long logId, long snapshotId, String sha256) {
+      this(logId, snapshotId, sha256, "");
+    }
+  }
 
   /**
    * Reads part of a stored snapshot from any replica that holds it. Answered with {@link Response.Done} and the bytes

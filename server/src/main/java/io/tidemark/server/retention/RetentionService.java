@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.server.archive.ArchiveAccess;
@@ -74,7 +75,9 @@ public final class RetentionService implements ReplicaService {
   public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
     switch (request) {
       case LogRequest.Control control -> {
-        return planner.interceptCommand(control, responder);
+        return control.command() instanceof SnapshotCommand.AbortSnapshot abort
+            && uploads.refuseOtherUser(abort.snapshotId(), control.actor(), responder)
+            || planner.interceptCommand(control, responder);
       }
       case LogRequest.Inspect inspect when inspect.query() instanceof Query.RetentionQuery query ->
           answerQuery(query, responder);

@@ -8,7 +8,7 @@ import java.util.Arrays;
  * Puts the authenticated identity into a request's component {@code actor}. The component is found by its name, so no
  * request type can be overlooked and keep the actor that a client claims.
  */
-final class Actors {
+public final class Actors {
   private static final ClassValue<Integer> ACTOR_INDEXES = new ClassValue<>() {
     @Override
     protected Integer computeValue(Class<?> type) {
@@ -19,7 +19,7 @@ final class Actors {
   private Actors() {}
 
   /** An actor is a user name, which has no space, and possibly a token's id after it. */
-  static String getUserName(String actor) {
+  public static String getUserName(String actor) {
     return actor.split(" ", 2)[0];
   }
 

@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.security.Actors;
 import io.tidemark.server.service.ReplicaAccess;
 import java.util.List;
 import java.util.Map;
@@ -38,8 +39,10 @@ public final class UploadCoordinator {
   }
 
   public void writeChunk(SnapshotRequest.WriteSnapshotChunk request, ByteBuf chunk, Responder responder) {
-    findReplication(request.snapshotId(), responder)
-        .ifPresent(replication -> replication.writeChunk(request.position(), chunk, responder));
+    if (!refuseOtherUser(request.snapshotId(), request.actor(), responder)) {
+      findReplication(request.snapshotId(), responder)
+          .ifPresent(replication -> replication.writeChunk(request.position(), chunk, responder));
+    }
   }
 
   public void finishUpload(SnapshotRequest.FinishSnapshot request, Responder responder) {
@@ -55,10 +58,25 @@ public final class UploadCoordinator {
     } else if (replica.getState().mayHavePublished(request.snapshotId())) {
       responder.respond(CommandDeduplicationTable.createExpiry("snapshot " + request.snapshotId() + " of log '"
           + replica.context().descriptor().name() + "' was published and removed since, or aborted long ago"));
-    } else {
+    } else if (!refuseOtherUser(request.snapshotId(), request.actor(), responder)) {
       findReplication(request.snapshotId(), responder)
           .ifPresent(replication -> replication.finishUpload(request.sha256(), responder));
     }
+  }
+
+  /**
+   * Answers the request and returns true if another user than that of {@code actor} began the upload. The right to
+   * publish a kind is checked only then. Without TLS, actors are not authenticated, and a node's requests have none.
+   */
+  public boolean refuseOtherUser(long snapshotId, String actor, Responder responder) {
+    boolean isForeign = !actor.isEmpty() && replica.context().config().security().tlsFiles().isPresent()
+        && replica.getState().getSnapshots().findUpload(snapshotId)
+            .filter(upload -> !Actors.getUserName(upload.actor()).equals(Actors.getUserName(actor))).isPresent();
+    if (isForeign) {
+      responder.respond(Failure.of(ErrorCode.ACCESS_DENIED,
+          "another user than " + actor + " began the upload of snapshot " + snapshotId));
+    }
+    return isForeign;
   }
 
   /** Applies a shorter timeout to the open uploads of {@code kind}, for which a later one is waiting. */

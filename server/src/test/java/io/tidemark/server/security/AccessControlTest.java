@@ -33,6 +33,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
@@ -185,6 +186,28 @@ class AccessControlTest {
         () -> other.getSnapshots().publishSnapshot(logName, 0, "state", new byte[2]));
     assertFailure(ErrorCode.ACCESS_DENIED,
         () -> other.getSnapshots().publishExternalSnapshot(logName, 0, "state", "file:/state", 0, ""));
+  }
+
+  @Test
+  void deniesRequestsForUploadOfAnotherUser() throws IOException {
+    long uploadLogId = cluster.admin.getAdmin().createLog("uploads").logId();
+    addGrant("intruder", Right.SNAPSHOT, "uploads");
+    cluster.admin.getSnapshots().publishSnapshot("uploads", 0, "state", new byte[1]);
+    int leaderId = cluster.admin.getAdmin().getLogStatus("uploads").leaderId();
+    try (RawConnection owner = cluster.openConnection(leaderId, cluster.createUserCredentials("admin"));
+        RawConnection intruder = cluster.openConnection(leaderId, cluster.createUserCredentials("intruder"))) {
+      Message opened = owner.sendRequest(
+          new LogRequest.Control(uploadLogId, 1, "", new SnapshotCommand.BeginSnapshot(0, "state", 1), 1));
+      assertThat(opened).isInstanceOf(SnapshotResponse.UploadOpened.class);
+      long snapshotId = ((SnapshotResponse.UploadOpened) opened).snapshotId();
+
+      for (Message request : List.of(new SnapshotRequest.WriteSnapshotChunk(uploadLogId, snapshotId, 0, "admin"),
+          new SnapshotRequest.FinishSnapshot(uploadLogId, snapshotId, SHA_256, "admin"),
+          new LogRequest.Control(uploadLogId, 2, "admin", new SnapshotCommand.AbortSnapshot(snapshotId), 1))) {
+        assertThat(intruder.sendRequest(request)).isEqualTo(Failure.of(ErrorCode.ACCESS_DENIED,
+            "another user than intruder began the upload of snapshot " + snapshotId));
+      }
+    }
   }
 
   @Test
