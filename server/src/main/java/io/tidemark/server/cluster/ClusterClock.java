@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClock {
   private static final long TOLERANCE_MILLIS = 5_000;
+  /**
+   * The tolerance for a clock that is behind, which would hide records from a read by time. It can be this low because
+   * a message's delay never makes the peer's clock look later.
+   */
+  private static final long LAG_TOLERANCE_MILLIS = 5;
   /** A delayed message also looks like a slower clock, so a peer's time decreases only if that persists this long. */
   private static final long DECREASE_DELAY_MILLIS = 3_000;
   private static final long SAMPLE_LIFETIME_MILLIS = 30_000;
@@ -49,7 +54,9 @@ public final class ClusterClock {
     }
     long agreedMillis =
         Math.clamp(localMillis, uptimeMillis + current.minOffsetMillis(), uptimeMillis + current.maxOffsetMillis());
-    return isWithinTolerance(agreedMillis, localMillis) ? localMillis : agreedMillis;
+    return agreedMillis - localMillis <= LAG_TOLERANCE_MILLIS && isWithinTolerance(agreedMillis, localMillis)
+        ? localMillis
+        : agreedMillis;
   }
 
   /** Returns the present time according to the clocks that last had a majority, or 0 if none has had one. */
@@ -70,7 +77,7 @@ public final class ClusterClock {
     long nowMillis = getUptimeMillis();
     Sample sample = new Sample(timeMillis - nowMillis, nowMillis, OptionalLong.empty());
     Sample previous = samplesByNodeId.get(nodeId);
-    if (previous != null && sample.offsetMillis() < previous.offsetMillis() - TOLERANCE_MILLIS / 2) {
+    if (previous != null && sample.offsetMillis() < previous.offsetMillis() - LAG_TOLERANCE_MILLIS) {
       long lowerSinceMillis = previous.lowerSinceMillis().orElse(nowMillis);
       if (nowMillis - lowerSinceMillis < DECREASE_DELAY_MILLIS) {
         sample = new Sample(previous.offsetMillis(), nowMillis, OptionalLong.of(lowerSinceMillis));

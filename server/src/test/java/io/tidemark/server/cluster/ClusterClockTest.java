@@ -24,6 +24,25 @@ class ClusterClockTest {
   }
 
   @Test
+  void correctsClockThatIsSlightlyBehindDespiteDelayedHeartbeats() {
+    clockErrorMillis = -300;
+    recordTimeOfBothPeers(NOW_MILLIS);
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS);
+
+    uptimeMillis = 1_000;
+    recordTimeOfBothPeers(NOW_MILLIS + 100);
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS + 1_000);
+  }
+
+  @Test
+  void ignoresOnePeerThatIsSlightlyAhead() {
+    clock.recordPeerTime(2, NOW_MILLIS + 4_000, 0);
+    clock.recordPeerTime(3, NOW_MILLIS, 0);
+
+    assertThat(clock.getTimeMillis()).isEqualTo(NOW_MILLIS);
+  }
+
+  @Test
   void ignoresHeartbeatsThatWaitedDuringAPauseButFollowsALastingChange() {
     recordTimeOfBothPeers(NOW_MILLIS);
     uptimeMillis = 60_000;
