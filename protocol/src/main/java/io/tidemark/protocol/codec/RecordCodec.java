@@ -7,6 +7,7 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** Encodes a record as its length followed by its components in declaration order. */
@@ -14,11 +15,13 @@ final class RecordCodec implements Codec<Object> {
   private final Constructor<?> constructor;
   private final List<Method> accessors = new ArrayList<>();
   private final List<Codec<Object>> componentCodecs = new ArrayList<>();
+  private final BitSet presenceFlags = new BitSet();
 
   RecordCodec(Class<?> type) {
     for (RecordComponent component : type.getRecordComponents()) {
       Method accessor = component.getAccessor();
       accessor.setAccessible(true);
+      presenceFlags.set(accessors.size(), component.isAnnotationPresent(PresenceFlag.class));
       accessors.add(accessor);
       componentCodecs.add(ValueCodecs.findCodec(component.getGenericType()));
     }
@@ -36,7 +39,9 @@ final class RecordCodec implements Codec<Object> {
     output.writeInt(0);
     try {
       for (int index = 0; index < accessors.size(); index++) {
-        componentCodecs.get(index).write(output, accessors.get(index).invoke(value));
+        if (!presenceFlags.get(index)) {
+          componentCodecs.get(index).write(output, accessors.get(index).invoke(value));
+        }
       }
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot read the components of " + value.getClass(), e);
@@ -50,6 +55,10 @@ final class RecordCodec implements Codec<Object> {
     int endIndex = input.readerIndex() + length;
     Object[] components = new Object[componentCodecs.size()];
     for (int index = 0; index < components.length; index++) {
+      if (presenceFlags.get(index)) {
+        components[index] = input.readerIndex() < endIndex;
+        continue;
+      }
       // Zero bytes decode to the zero or empty value of every type.
       ByteBuf source = input.readerIndex() < endIndex ? input : Unpooled.wrappedBuffer(new byte[Long.BYTES]);
       components[index] = componentCodecs.get(index).read(source);

@@ -3,6 +3,7 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.ShardNames;
+import io.tidemark.protocol.codec.PresenceFlag;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.BatchCondition;
 import io.tidemark.protocol.model.NumberRange;
@@ -190,11 +191,18 @@ public sealed interface LogRequest extends Message
    * @param creditBytes payload bytes that the replica may send; the last message may exceed the remaining credit
    * @param leaderEpochId 0, or the id that came with the record before {@code fromOffset} or with a later one; the
    *        replica answers {@link ErrorCode#HISTORY_DIVERGED} if its records below {@code fromOffset} are others
+   * @param checksOffset whether the sender itself refuses an offset above a restore. Release 0.2.0 does not
    * @param filter the batches cover every offset, but hold only the matching records. Release 0.2.0 ignores it
    */
   @WireTag(23)
   record Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes, long leaderEpochId,
-      RecordFilter filter) implements LogRequest {
+      @PresenceFlag boolean checksOffset, RecordFilter filter) implements LogRequest {
+    /** Creates the request of this release. */
+    public Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes,
+        long leaderEpochId, RecordFilter filter) {
+      this(logId, fromOffset, local, consumerName, creditBytes, leaderEpochId, true, filter);
+    }
+
     /** Asks for all records. */
     public Subscribe(long logId, long fromOffset, boolean local, String consumerName, int creditBytes,
         long leaderEpochId) {

@@ -50,7 +50,7 @@ public class MessageGenerator {
 
   /** Returns the value of one component of a record. A subclass can choose it by the component's name. */
   protected Object generateComponent(RecordComponent component) {
-    return generateValue(component.getGenericType());
+    return component.isAnnotationPresent(PresenceFlag.class) ? true : generateValue(component.getGenericType());
   }
 
   private Object generateScalar(Class<?> type) {

@@ -6,6 +6,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -260,16 +261,25 @@ public final class FanOut {
       subscription.fail(Failure.of(ErrorCode.HISTORY_DIVERGED, "the records of log " + context.logName()
           + " below offset " + startOffset + " are not those that were read: the log was restored from an older copy."
           + " Discard what was built from them, and read it again"));
+    } else if (!request.checksOffset() && !hasEpochId && request.consumerName().isEmpty()
+        && request.fromOffset() > source.getVersion().restoredEndOffset().orElse(Long.MAX_VALUE)) {
+      subscription.fail(
+          Failure.createAmbiguousOffset(startOffset, source.getVersion().restoredEndOffset().orElseThrow()));
     } else if (backlog.checkOffset(subscription, startOffset)) {
       subscriptionCount++;
       if (!subscription.isOpenedByPeer()) {
         subscription.getPosition().update(startOffset, context.eventLoop().getNanoTime());
         readerPositions.addPosition(subscription.getPosition());
       }
+      LogVersion version = source.getVersion();
+      if (startOffset > endOffset) {
+        // The reader's first token covers startOffset, and a later leadership may have written the records before it.
+        version = new LogVersion(LeaderEpochIndex.UNKNOWN, version.settingsEpoch(), version.restoredEndOffset());
+      }
       groups.computeIfAbsent(subscription.getEventLoop(), this::createGroup)
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),
-              Optional.of(source.getVersion()), true, findMinStripeOffset(subscription)));
+              Optional.of(version), true, findMinStripeOffset(subscription)));
     }
   }
 }

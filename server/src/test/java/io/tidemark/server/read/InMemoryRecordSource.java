@@ -27,6 +27,7 @@ final class InMemoryRecordSource implements RecordSource {
   Floor floor = new Floor(0);
   long firstCachedOffset;
   long stalenessNanos;
+  Optional<Long> restoredEndOffset = Optional.empty();
   boolean serving = true;
   int chunksPerRead = 1;
   boolean corrupt;
@@ -58,7 +59,7 @@ final class InMemoryRecordSource implements RecordSource {
 
   @Override
   public LogVersion getVersion() {
-    return new LogVersion(LEADER_EPOCH_ID, 0, Optional.empty());
+    return new LogVersion(LEADER_EPOCH_ID, 0, restoredEndOffset);
   }
 
   @Override
