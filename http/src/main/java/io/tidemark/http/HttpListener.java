@@ -76,7 +76,7 @@ public final class HttpListener implements AutoCloseable {
 
   /** Returns the routes that the OpenAPI description covers. */
   List<Route> listApiRoutes() {
-    var memory = new MemoryBudget(node.getResources().getHttpRequestBytes());
+    var memory = new MemoryBudget(node.getResources().getHttpRequestBytes(), node.getSecurity().getQuotas());
     var recordMemory = new RecordMemory(node.getResources());
     return Stream.of(new MonitoringRoutes(config, node).listRoutes(), ClusterRoutes.listRoutes(),
         LogRoutes.listRoutes(), ConsumerRoutes.listRoutes(),

@@ -60,7 +60,8 @@ public final class ProxyHttpListener implements AutoCloseable {
   private static Route createReadRoute(ReadProxy proxy) {
     NodeResources resources = proxy.getResources();
     Route route =
-        new ReadRoute(new MemoryBudget(resources.getHttpRequestBytes()), new RecordMemory(resources),
+        new ReadRoute(new MemoryBudget(resources.getHttpRequestBytes(), proxy.getSecurity().getQuotas()),
+            new RecordMemory(resources),
             identity -> proxy.getSecurity().getQuotas().findUsage(identity).map(UserUsage::getReads)).getRoute();
     return route.withHandler(call -> {
       try (ProxySecurity.ReaderRights rights = proxy.getSecurity().openRights(call.getIdentity())) {

@@ -63,7 +63,8 @@ public final class AppendRoute {
     // The log checks this too, but only after the body has taken memory from other callers.
     call.requirePermission(Permission.of(Right.APPEND, call.getLogName()));
     var key = new PooledSession.Key(call.getClient(), call.getLogName(), sessionName.orElse(""));
-    try (MemoryBudget.Reservation reservation = memory.openReservation(); var lease = sessions.acquireLease(key)) {
+    try (MemoryBudget.Reservation reservation = memory.openReservation(call.getIdentity());
+        var lease = sessions.acquireLease(key)) {
       List<NewRecord> records = RecordParser.parseRecords(call.getExchange().getRequestBody(), reservation,
           arguments.isSet("base64"));
       AppendAttempt attempt;

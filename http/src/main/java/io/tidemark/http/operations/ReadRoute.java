@@ -67,7 +67,7 @@ public final class ReadRoute {
     options = TextArguments
         .selectToken(arguments.findValue(ExpectedState.TOKEN, PositionToken::parse), arguments.isSet("force"))
         .map(options::positionToken).orElse(options);
-    try (MemoryBudget.Reservation reservation = memory.openReservation()) {
+    try (MemoryBudget.Reservation reservation = memory.openReservation(call.getIdentity())) {
       reservation.addBytes(RESPONSE_BUFFER_BYTES);
       try (LogReader reader =
           call.getClient().openReader(call.getLogName(), options, recordMemory.createReadMemory(call.getExchange()))) {

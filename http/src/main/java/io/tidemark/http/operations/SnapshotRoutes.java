@@ -54,7 +54,7 @@ public final class SnapshotRoutes {
     if (sha256.filter(String::isEmpty).isPresent()) {
       throw new IllegalArgumentException("sha256 is empty; pass the 64 hexadecimal digits that the writer computed");
     }
-    try (MemoryBudget.Reservation reservation = memory.openReservation()) {
+    try (MemoryBudget.Reservation reservation = memory.openReservation(call.getIdentity())) {
       reservation.addBytes(Math.min(sizeBytes, TRANSFER_BYTES));
       SnapshotInfo snapshot =
           call.getClient().getSnapshots(ExpectedState.requireLog(call)).publishSnapshot(call.getLogName(),
@@ -75,7 +75,7 @@ public final class SnapshotRoutes {
 
   private void downloadSnapshot(Call call) {
     Exchange exchange = call.getExchange();
-    try (MemoryBudget.Reservation reservation = memory.openReservation()) {
+    try (MemoryBudget.Reservation reservation = memory.openReservation(call.getIdentity())) {
       call.getClient().getSnapshots().fetchSnapshot(call.getLogName(), call.getArguments().requireNumber("id"),
           snapshot -> {
             reservation.addBytes(Math.min(snapshot.sizeBytes(), TRANSFER_BYTES));

@@ -14,6 +14,7 @@ import io.tidemark.server.runtime.ForwardingPolicy;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +28,8 @@ import java.util.function.Consumer;
 final class MeteredSubscription implements Connection, ForwardingPolicy {
   /** All subscriptions of a user together hold the credit for a tenth of a second. */
   private static final int SLICES_PER_SECOND = 10;
+  /** Any credit lets a whole batch pass. Beyond a debt of this duration, no subscription of the user keeps any. */
+  private static final long MAX_DEBT_NANOS = Duration.ofMillis(200).toNanos();
 
   private final UserUsage usage;
   private final Connection connection;
@@ -52,18 +55,19 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
     this.onEnded = onEnded;
     throttle = new Throttle(usage.getReads(), connection, "read-bytes-per-second",
         notice -> connection.send(ThrottleNotices.convertId(requestId), notice), () -> adjustCredit(true));
-    usage.subscriptionCount.incrementAndGet();
   }
 
   /** With {@code defersCredit}, the source gets its first slice once it has accepted the subscription. */
   void subscribe(LogRequest.Subscribe request, boolean defersCredit) {
+    usage.addSubscription(this);
     offeredBytes = Math.min(request.creditBytes(), Limits.MAX_CREDIT_BYTES);
     // Without any credit, a local subscription from the end would be taken for that of a proxy's peer.
     int minBytes = request.local() && request.fromOffset() == LogRequest.FROM_END ? 1 : 0;
     grantedBytes = defersCredit ? Math.min(offeredBytes, minBytes) : offeredBytes;
     withholdsCredit = grantedBytes < offeredBytes;
     target.onMessage(this, requestId, new LogRequest.Subscribe(request.logId(), request.fromOffset(), request.local(),
-        request.consumerName(), (int) grantedBytes, request.leaderEpochId(), request.filter()), Unpooled.EMPTY_BUFFER);
+        request.consumerName(), (int) grantedBytes, request.leaderEpochId(), request.checksOffset(), request.filter()),
+        Unpooled.EMPTY_BUFFER);
   }
 
   void addCredit(int creditBytes) {
@@ -76,7 +80,7 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
     if (!closed) {
       closed = true;
       throttle.close();
-      usage.subscriptionCount.decrementAndGet();
+      usage.removeSubscription(this);
       onEnded.accept(this);
     }
   }
@@ -100,8 +104,10 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
       dispatch(this::endSubscription);
     }
     connection.send(id, sent, payload);
-    if (isLimited || withholdsCredit) {
-      getEventLoop().execute(() -> dispatch(() -> adjustCredit(false)));
+    if (isLimited && message instanceof ReadResponse.Records && exceedsMaxDebt()) {
+      usage.listSubscriptions().forEach(MeteredSubscription::scheduleAdjustment);
+    } else if (isLimited || withholdsCredit) {
+      scheduleAdjustment();
     }
   }
 
@@ -145,10 +151,25 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
     connection.close();
   }
 
+  private boolean exceedsMaxDebt() {
+    return usage.getReads().computeDelayNanos() > MAX_DEBT_NANOS;
+  }
+
+  private void scheduleAdjustment() {
+    getEventLoop().execute(() -> dispatch(() -> adjustCredit(false)));
+  }
+
   /** Refills the source's credit once half a slice is used, and takes back what exceeds a slice. */
   private void adjustCredit(boolean hasPassed) {
     withholdsCredit = grantedBytes < offeredBytes;
-    if (closed || throttle.isWaiting() || !opened) {
+    if (closed || !opened) {
+      return;
+    }
+    boolean isInDebt = exceedsMaxDebt();
+    if (isInDebt) {
+      grantCredit(Math.min(0, sentBytes.get() - grantedBytes));
+    }
+    if (throttle.isWaiting()) {
       return;
     }
     long rate = usage.getReads().getRate();
@@ -157,11 +178,11 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
       return;
     }
     long totalBytes = sentBytes.get();
-    long sliceBytes = Math.max(1, rate / SLICES_PER_SECOND / usage.subscriptionCount.get());
+    long sliceBytes = Math.max(1, rate / SLICES_PER_SECOND / usage.getSubscriptionCount());
     long targetBytes = Math.min(sliceBytes, offeredBytes - totalBytes);
     long creditBytes = grantedBytes - totalBytes;
     if (creditBytes > 2 * sliceBytes
-        || targetBytes > 0 && creditBytes <= targetBytes / 2 && (hasPassed || throttle.tryPass(0))) {
+        || targetBytes > 0 && creditBytes <= targetBytes / 2 && (hasPassed && !isInDebt || throttle.tryPass(0))) {
       grantCredit(targetBytes - creditBytes);
     }
   }

@@ -59,8 +59,8 @@ final class Throttle {
   }
 
   private boolean checkTicket(long ticket) {
-    long delayNanos = Math.min(bucket.computeDelayNanos(ticket), CHECK_INTERVAL_NANOS);
-    waiting = delayNanos > 0;
+    long remainingNanos = bucket.computeDelayNanos(ticket);
+    waiting = remainingNanos > 0;
     if (!waiting) {
       return true;
     }
@@ -69,6 +69,7 @@ final class Throttle {
       noticeNanos = nowNanos;
       sendNotice.accept(createNotice());
     }
+    long delayNanos = Math.min(remainingNanos, noticeNanos + CHECK_INTERVAL_NANOS - nowNanos);
     connection.getEventLoop().schedule(delayNanos, () -> connection.dispatch(() -> {
       bucket.countThrottledTime(delayNanos);
       if (!closed && checkTicket(ticket)) {

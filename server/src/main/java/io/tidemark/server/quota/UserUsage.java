@@ -3,7 +3,10 @@ package io.tidemark.server.quota;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Quota;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -13,7 +16,8 @@ public final class UserUsage {
   private final Supplier<Quota> getQuota;
   private final TokenBucket appends;
   private final TokenBucket reads;
-  final AtomicLong subscriptionCount = new AtomicLong();
+  /** In the order of their opening. */
+  private final Set<MeteredSubscription> subscriptions = new LinkedHashSet<>();
   final AtomicLong delayedBytes = new AtomicLong();
   private long connectionCount;
   private long refusedConnectionCount;
@@ -58,5 +62,21 @@ public final class UserUsage {
 
   public synchronized void releaseConnection() {
     connectionCount--;
+  }
+
+  synchronized void addSubscription(MeteredSubscription subscription) {
+    subscriptions.add(subscription);
+  }
+
+  synchronized void removeSubscription(MeteredSubscription subscription) {
+    subscriptions.remove(subscription);
+  }
+
+  synchronized int getSubscriptionCount() {
+    return subscriptions.size();
+  }
+
+  synchronized List<MeteredSubscription> listSubscriptions() {
+    return List.copyOf(subscriptions);
   }
 }

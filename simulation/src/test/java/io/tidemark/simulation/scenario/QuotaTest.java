@@ -12,12 +12,15 @@ import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Quota;
 import io.tidemark.simulation.cluster.CheckedSession;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
@@ -75,6 +78,44 @@ class QuotaTest extends Scenario {
 
     assertThat(appends.stream().map(CompletableFuture::join)).containsExactly(0L, 1L, 2L);
     assertThat(sentCount).hasValue(3);
+  }
+
+  @Test
+  void extendsTimeoutBelowOneSecondDuringEveryDelay() {
+    setQuota(RATE, Quota.UNLIMITED);
+    CheckedSession session = cluster.awaitResult(
+        cluster.createClient(ClientOptions.builder().batchBytes(1).appendTimeout(Duration.ofMillis(700)), USER)
+            .openSession(log, ""));
+    // Delays of 0.4 s and 2 s alternate.
+    List<CompletableFuture<Long>> appends =
+        IntStream.range(0, 12).mapToObj(index -> session.append(index + RECORD.repeat(index % 2 == 0 ? 4 : 20)))
+            .toList();
+
+    cluster.runUntil("the last append", appends.getLast()::isDone, ofMinutes(1));
+
+    assertThat(appends.getLast()).isCompletedWithValue(11L);
+  }
+
+  @Test
+  void sendsOneLargeBatchAtOnceToManyIdleSubscriptions() {
+    setQuota(Quota.UNLIMITED, RATE);
+    List<Response.LogLocation> logs = IntStream.range(0, 6)
+        .mapToObj(index -> cluster.createLog("part" + index, Map.of("max-bytes", "16MiB"))).toList();
+    SimulatedClient user = connectUser();
+    logs.forEach(part -> user.readRecords(part, new SubscriptionSpec(0, true, false, nodeB.getNodeId(), "", TIMEOUT)));
+    cluster.runFor(ofSeconds(2));
+    AtomicInteger deliveredCount = new AtomicInteger();
+    cluster.getNetwork().addObserver(frame -> deliveredCount.addAndGet(frame.message() instanceof ReadResponse.Records
+        && frame.receiverId() == user.getHostId() ? 1 : 0));
+
+    for (Response.LogLocation part : logs) {
+      cluster.awaitResult(cluster.awaitResult(client.openSession(part, "")).append(RECORD.repeat(40)));
+    }
+    cluster.runFor(ofSeconds(1));
+    assertThat(deliveredCount).hasValue(1);
+    cluster.runFor(ofSeconds(3));
+    assertThat(deliveredCount).hasValue(2);
+    cluster.runUntil("all batches", () -> deliveredCount.get() == logs.size(), ofSeconds(20));
   }
 
   @Test
