@@ -29,7 +29,7 @@ public final class ArchiveReader {
 
   public List<String> listLogNames() {
     return awaitResult(store.listNames("", "", Integer.MAX_VALUE)).stream()
-        .filter(name -> !name.equals(IdentifiedStore.MARKER_DIRECTORY)).toList();
+        .filter(name -> !name.startsWith("@")).toList();
   }
 
   /** Returns the newest manifest of each instance of a log. */

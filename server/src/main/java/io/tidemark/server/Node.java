@@ -18,6 +18,7 @@ import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.replica.ShutdownHandover;
 import io.tidemark.server.request.MetadataService;
 import io.tidemark.server.request.RequestRouter;
+import io.tidemark.server.runtime.AccessUploadClaims;
 import io.tidemark.server.runtime.ArchiveResources;
 import io.tidemark.server.runtime.FetchRanges;
 import io.tidemark.server.runtime.NodeEnvironment;
@@ -56,7 +57,9 @@ public final class Node {
     metadata = new MetadataService(replicas, environment, dataDirectory, storedLogs);
     router = new RequestRouter(replicas, metadata);
     services.archives().setGrantSource(new ArchiveResources.GrantSource(metadata.getAccessStore()::getVersion,
-        metadata.getAccessStore()::describeAccess));
+        name -> metadata.getAccessStore().describeAccess(services.nodeDirectory().getIdentity().getUuid(), name),
+        () -> metadata.getAccessStore().describeSiteAccess(services.nodeDirectory().getIdentity().getUuid()),
+        new AccessUploadClaims()));
     network = environment.network();
     security = new NodeSecurity(config, network, metadata.getAccessStore(), router.createMetadataPort(),
         services.resources(), services.clock()::getTimeMillis);

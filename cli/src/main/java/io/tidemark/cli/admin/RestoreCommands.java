@@ -4,14 +4,12 @@ import io.tidemark.api.Results;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
-import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.Manifest;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.Formats;
-import io.tidemark.client.AccessAdmin;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
@@ -21,12 +19,9 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogSettings;
-import io.tidemark.protocol.model.Quota;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -60,8 +55,8 @@ public final class RestoreCommands {
         description = "Replaces an archived log setting, such as max-bytes on smaller disks. Repeatable.")
     private List<String> assignments = new ArrayList<>();
 
-    /** Returns the log's archived grants. */
-    final List<Grant> restoreLog(TidemarkClient client, ArchiveReader reader, String logName, long toOffset) {
+    /** Returns the manifest of the log or its first partition. */
+    final Manifest restoreLog(TidemarkClient client, ArchiveReader reader, String logName, long toOffset) {
       Map<String, String> changes = parseAssignments(assignments);
       if (changes.containsKey("archive-uri") || changes.containsKey("archive-origin")) {
         throw createUsageError("--set cannot change archive-uri or archive-origin of a restored log");
@@ -80,7 +75,7 @@ public final class RestoreCommands {
       for (int index = 0; index < restores.size(); index++) {
         printRestore(manifests.get(index).keys(), restores.get(index));
       }
-      return manifests.getFirst().access().grants();
+      return manifests.getFirst();
     }
 
     /** Removes its pins if the log was certainly not created, since they would stop deletions for good. */
@@ -173,9 +168,8 @@ public final class RestoreCommands {
             "log '" + logName + "' exists; delete it, or restore into another cluster");
       }
       archive.useArchive(
-          reader -> restoreLog(client, reader, Names.requireValidLogName("log name", logName), toOffset)
-              .forEach(grant -> client.getAccess()
-                  .addGrant(new Grant(grant.user(), grant.right(), logName, grant.consumerPattern()))));
+          reader -> new AccessRestorer(client, reader, getOutput())
+              .restoreLogAccess(restoreLog(client, reader, Names.requireValidLogName("log name", logName), toOffset)));
     }
   }
 
@@ -188,9 +182,8 @@ public final class RestoreCommands {
       archive.useArchive(reader -> {
         List<String> names = selectLogNames(listExistingNames(client), reader);
         // A repetition skips the logs that exist, so their grants and tokens come first.
-        restoreAccess(client.getAccess(), names.stream()
-            .map(name -> reader.selectManifest(listFirstNames(name), archive.getInstance()))
-            .sorted(Comparator.comparingLong(Manifest::timeMillis)).map(Manifest::access).toList());
+        new AccessRestorer(client, reader, getOutput()).restoreSiteAccess(names.stream()
+            .map(name -> reader.selectManifest(listFirstNames(name), archive.getInstance())).toList());
         names.forEach(name -> restoreLog(client, reader, name, Long.MAX_VALUE));
       });
     }
@@ -211,20 +204,6 @@ public final class RestoreCommands {
             }
           });
       return names;
-    }
-
-    private static void restoreAccess(AccessAdmin admin, List<ArchivedAccess> accesses) {
-      accesses.stream().flatMap(access -> access.grants().stream()).distinct().forEach(admin::addGrant);
-      Set<String> limitedUsers = admin.listAccess().quotas().stream().map(Quota::user).collect(Collectors.toSet());
-      ArchivedAccess.listLatestQuotas(accesses).stream().filter(quota -> !limitedUsers.contains(quota.user()))
-          .forEach(admin::setQuota);
-      for (ArchivedAccess.Token token : ArchivedAccess.listAgreedTokens(accesses)) {
-        Optional<Duration> validity = Optional.of(token.expiresMillis()).filter(millis -> millis != 0)
-            .map(millis -> Duration.ofMillis(millis - System.currentTimeMillis()));
-        if (validity.map(Duration::isPositive).orElse(true)) {
-          admin.importToken(token.user(), token.hash(), validity);
-        }
-      }
     }
   }
 }

@@ -7,7 +7,12 @@ import io.tidemark.protocol.model.Quota;
 import io.tidemark.protocol.model.TokenInfo;
 import java.util.List;
 
-/** The answer to {@link AccessRequest.ListAccess}. {@code identity} is who the node takes the sender to be. */
+/**
+ * The answer to {@link AccessRequest.ListAccess}.
+ *
+ * @param identity who the node takes the sender to be
+ * @param clusterUuid that of the cluster whose rights these are; empty from a node of release 0.3.0
+ */
 @WireTag(214)
 public record AccessList(Identity identity, List<Grant> grants, List<TokenInfo> tokens,
-    List<Quota> quotas) implements Response {}
+    List<Quota> quotas, String clusterUuid) implements Response {}

@@ -53,6 +53,7 @@ final class ArchiveCoordinator {
   private final long epoch;
   private final UploadDispatcher dispatcher;
   private final ArchiveCleaner cleaner;
+  private final SiteAccessUploader siteAccess;
   private final StoreProbe storeProbe;
   private final Deque<UploadDispatcher.Task> entryTasks = new ArrayDeque<>();
   private final Map<String, UploadDispatcher.Task> blobTasks = new TreeMap<>();
@@ -75,7 +76,7 @@ final class ArchiveCoordinator {
   private OptionalLong firstFailureNanos = OptionalLong.empty();
   private boolean problemReported;
   private ArchivedAccess access = ArchivedAccess.EMPTY;
-  private long grantVersion;
+  private long grantVersion = -1;
   private long grantCheckNanos;
 
   ArchiveCoordinator(ArchiveAccess archive, Leader leader) {
@@ -87,6 +88,7 @@ final class ArchiveCoordinator {
     epoch = state.epoch();
     dispatcher = new UploadDispatcher(archive, leader, this::isCurrent, this::continueUploads, this::recordFailure);
     cleaner = new ArchiveCleaner(archive, this::isCurrent);
+    siteAccess = new SiteAccessUploader(archive);
     storeProbe = new StoreProbe(archive, leader, this::isCurrent);
     plannedIndex = state.roots().isEmpty()
         ? replica.getExtent().findSegmentStart(state.archived().offset()).getIndex()
@@ -102,6 +104,10 @@ final class ArchiveCoordinator {
   boolean isCurrent() {
     return replica.findReadyLeader() == leader
         && archive.findState().filter(state -> state.epoch() == epoch && !state.closed()).isPresent();
+  }
+
+  void close() {
+    siteAccess.releaseClaim();
   }
 
   void onEntryApplied(EntryHeader header) {
@@ -177,15 +183,16 @@ final class ArchiveCoordinator {
   /** Grants are not entries of this log, so a change causes an upload of the last commit's own entry. */
   private void refreshGrants() {
     grantCheckNanos = replica.getNanoTime();
+    siteAccess.uploadIfChanged();
     ArchiveResources.GrantSource source = archive.resources().getGrantSource();
     long version = source.getVersion().getAsLong();
     if (version != grantVersion && !committing) {
       grantVersion = version;
       ArchivedAccess current = source.describeAccess().apply(replica.context().descriptor().name());
       if (!current.hasSameContent(access)) {
-        access = current;
         markDue(replica.getVisibleTail().getIndex());
       }
+      access = current;
     }
   }
 

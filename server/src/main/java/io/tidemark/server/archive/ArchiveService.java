@@ -58,6 +58,7 @@ public final class ArchiveService implements ReplicaService {
   public void onActivity() {
     publishStoreId(archive.findState().filter(state -> !state.roots().isEmpty()).map(ArchiveState::storeId).orElse(0L));
     if (coordinator != null && !coordinator.isCurrent()) {
+      coordinator.close();
       coordinator = null;
     }
     Leader leader = replica.findReadyLeader();
@@ -91,6 +92,9 @@ public final class ArchiveService implements ReplicaService {
   @Override
   public void close() {
     uploader.close();
+    if (coordinator != null) {
+      coordinator.close();
+    }
     publishStoreId(0);
   }
 

@@ -84,6 +84,11 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
   }
 
   @Override
+  public String getClusterUuid() {
+    return replicas.getNodeDirectory().getIdentity().getUuid();
+  }
+
+  @Override
   public Failure describeError(Throwable error) {
     return CatalogFailures.convertToFailure(error);
   }

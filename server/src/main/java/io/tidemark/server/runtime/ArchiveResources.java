@@ -10,14 +10,16 @@ import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** The stores of a node, and the memory that the archives of all its logs share. Thread-safe. */
 public final class ArchiveResources {
   private static final long MAX_SHARE_BYTES = 64 << 20;
   private static final int HEAP_DIVISOR = 8;
 
-  /** The node's copy of the grants and tokens, by log name, and a number that changes with it. */
-  public record GrantSource(LongSupplier getVersion, Function<String, ArchivedAccess> describeAccess) {}
+  /** The node's copy of the grants and tokens, by log name and for all logs, and a number that changes with it. */
+  public record GrantSource(LongSupplier getVersion, Function<String, ArchivedAccess> describeAccess,
+      Supplier<ArchivedAccess> describeSiteAccess, AccessUploadClaims uploadClaims) {}
 
   private record KnownStore(String uri, long storeId) {}
 
@@ -26,7 +28,8 @@ public final class ArchiveResources {
   private final SliceCache cache;
   private final AsyncSemaphore uploadMemory;
   private final Map<Long, KnownStore> knownStoresByLogId = new ConcurrentSkipListMap<>();
-  private volatile GrantSource grantSource = new GrantSource(() -> 0, _ -> ArchivedAccess.EMPTY);
+  private volatile GrantSource grantSource =
+      new GrantSource(() -> 0, _ -> ArchivedAccess.EMPTY, () -> ArchivedAccess.EMPTY, new AccessUploadClaims());
 
   public ArchiveResources(ArchiveConfig config, NodeEnvironment environment) {
     this.config = config;

@@ -151,7 +151,8 @@ final class AccessAdministration {
             .filter(token -> isVisible(identity, token.user(), Permission.CLUSTER_ADMIN))
             .sorted(Comparator.comparing(TokenInfo::user).thenComparingLong(TokenInfo::createdMillis)).toList(),
         image.quotas().stream().filter(quota -> isVisible(identity, quota.user(), Permission.CLUSTER_ADMIN))
-            .sorted(Comparator.comparing(Quota::user)).toList());
+            .sorted(Comparator.comparing(Quota::user)).toList(),
+        metadata.getClusterUuid());
   }
 
   private boolean isVisible(Identity identity, String owner, Permission toManage) {

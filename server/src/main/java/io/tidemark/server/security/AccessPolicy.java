@@ -28,7 +28,7 @@ final class AccessPolicy {
 
   /** The whole policy. Its encoding is a disk format. */
   record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests,
-      CommandDeduplicationTable.Image stampedRequests, List<Quota> quotas) {}
+      CommandDeduplicationTable.Image stampedRequests, List<Quota> quotas, long changeMillis) {}
 
   /** All of a user's grants with a wildcard share one key, so a check scans only those and one log's. */
   private record Key(String user, String logName) {
@@ -44,11 +44,14 @@ final class AccessPolicy {
   /** Only the records that have a {@code firstIndex}, which every node has applied by the same rules. */
   private final CommandDeduplicationTable stampedRequests = new CommandDeduplicationTable(REMEMBERED_REQUEST_COUNT);
   private long nextOffset;
+  /** The time of the last change, made to rise. Unlike the offset, it orders changes across a restore of the disks. */
+  private long changeMillis;
   private int grantCount;
 
   /** Replaces the policy. A right that both have never lapses. */
   synchronized void restoreImage(Image image) {
     nextOffset = image.nextOffset();
+    changeMillis = image.changeMillis();
     Set<Grant> keptGrants = Set.copyOf(image.grants());
     createImage().grants().stream().filter(grant -> !keptGrants.contains(grant)).forEach(this::removeGrant);
     tokens.values().retainAll(Set.copyOf(image.tokens()));
@@ -68,7 +71,7 @@ final class AccessPolicy {
 
   synchronized Image createImage() {
     return new Image(nextOffset, grants.values().stream().flatMap(Set::stream).toList(), List.copyOf(tokens.values()),
-        List.copyOf(recentRequests), stampedRequests.createImage(), List.copyOf(quotas.values()));
+        List.copyOf(recentRequests), stampedRequests.createImage(), List.copyOf(quotas.values()), changeMillis);
   }
 
   /**
@@ -85,6 +88,7 @@ final class AccessPolicy {
       stampedRequests.cacheResponse(record.token(), Response.DONE, offset + 1);
     }
     nextOffset = offset + 1;
+    changeMillis = Math.max(changeMillis + 1, record.timeMillis());
     if (recentRequests.size() > REMEMBERED_REQUEST_COUNT) {
       recentRequests.remove(recentRequests.iterator().next());
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -109,14 +110,14 @@ public final class AccessStore {
   }
 
   /** Returns the grants on a log or partition, and their users' tokens and quotas; none until the copy is complete. */
-  public ArchivedAccess describeAccess(String name) {
-    AccessPolicy.Image image = policy.createImage();
-    List<Grant> grants = image.grants().stream()
-        .filter(grant -> complete && Grant.matchesPattern(grant.logPattern(), Partitions.getLogName(name))).toList();
-    Set<String> users = grants.stream().map(Grant::user).collect(Collectors.toSet());
-    return new ArchivedAccess(grants, image.tokens().stream().filter(token -> users.contains(token.info().user()))
-        .map(token -> new ArchivedAccess.Token(token.info().user(), token.hash(), token.info().expiresMillis()))
-        .toList(), image.quotas().stream().filter(quota -> users.contains(quota.user())).toList());
+  public ArchivedAccess describeAccess(String clusterUuid, String name) {
+    String logName = Partitions.getLogName(name);
+    return describeGrants(clusterUuid, grant -> Grant.matchesPattern(grant.logPattern(), logName));
+  }
+
+  /** Like {@link #describeAccess}, for all logs. */
+  public ArchivedAccess describeSiteAccess(String clusterUuid) {
+    return describeGrants(clusterUuid, _ -> true);
   }
 
   /** Returns whether this process has read the metadata log to its end. */
@@ -131,6 +132,19 @@ public final class AccessStore {
 
   AccessPolicy getPolicy() {
     return policy;
+  }
+
+  private ArchivedAccess describeGrants(String clusterUuid, Predicate<Grant> filter) {
+    if (!complete) {
+      return new ArchivedAccess(List.of(), List.of(), List.of(), clusterUuid, 0, 0);
+    }
+    AccessPolicy.Image image = policy.createImage();
+    List<Grant> grants = image.grants().stream().filter(filter).toList();
+    Set<String> users = grants.stream().map(Grant::user).collect(Collectors.toSet());
+    return new ArchivedAccess(grants, image.tokens().stream().filter(token -> users.contains(token.info().user()))
+        .map(token -> new ArchivedAccess.Token(token.info().user(), token.hash(), token.info().expiresMillis()))
+        .toList(), image.quotas().stream().filter(quota -> users.contains(quota.user())).toList(), clusterUuid,
+        image.nextOffset(), image.changeMillis());
   }
 
   private synchronized void startWrite() {

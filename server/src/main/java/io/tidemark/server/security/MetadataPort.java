@@ -39,4 +39,7 @@ public interface MetadataPort {
 
   /** Returns the newest format that every node of the cluster is known to read. */
   int getClusterFormat();
+
+  /** Returns the cluster's UUID, or an empty string while the node has none. */
+  String getClusterUuid();
 }

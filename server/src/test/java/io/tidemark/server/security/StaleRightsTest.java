@@ -340,6 +340,11 @@ class StaleRightsTest implements MetadataPort, Connection {
   }
 
   @Override
+  public String getClusterUuid() {
+    return "uuid";
+  }
+
+  @Override
   public Failure describeError(Throwable error) {
     return Failures.unwrapFailure(error);
   }

@@ -1,0 +1,134 @@
+package io.tidemark.archive;
+
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.codec.Codec;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Decides which archived rights a restore gives to the target cluster. The archive records each such decision, so that
+ * a later restore does not undo a revocation in the target. Its methods block, and throw {@link ArchiveException}.
+ */
+public final class AccessRestore {
+  private static final Codec<ArchivedAccess> CODEC = Codec.of(ArchivedAccess.class);
+
+  private final ArchiveReader reader;
+  private final ObjectStore store;
+  private final String targetId;
+  private final String targetUuid;
+
+  /**
+   * @param current the rights that were valid at the last upload
+   * @param archived those and the rights that a later upload lacks, or that the target cluster itself has archived
+   * @param timeMillis of the last upload that shows rights
+   */
+  public record Selection(ArchivedAccess current, ArchivedAccess archived, long timeMillis) {}
+
+  /** {@code targetUuid} is empty if the target's nodes state none. */
+  public AccessRestore(ArchiveReader reader, String targetId, String targetUuid) {
+    this.reader = reader;
+    this.targetId = targetId;
+    this.targetUuid = targetUuid;
+    store = reader.getStore();
+  }
+
+  /** Returns the rights on the logs of {@code manifests}, which are the instances that are restored. */
+  public Selection selectAccess(List<Manifest> manifests) {
+    Set<String> logNames = manifests.stream().map(AccessRestore::getLogName).collect(Collectors.toSet());
+    List<Manifest> foreign = manifests.stream().filter(manifest -> !isOfTarget(manifest)).toList();
+    List<AccessView> sources = new ArrayList<>(foreign.stream().map(AccessView::new).toList());
+    List<AccessView> views = new ArrayList<>(manifests.stream().map(AccessView::new).toList());
+    for (String clusterId : listNames(SiteAccess.DIRECTORY)) {
+      List<Manifest> own = foreign.stream().filter(manifest -> manifest.keys().isOfCluster(clusterId)).toList();
+      for (String uuid : own.isEmpty() ? List.<String>of() : listSiteUuids(clusterId, own)) {
+        // Any other writer may belong to a copy of the cluster, so it can withhold a right but add none.
+        SiteAccess.readLatest(store, clusterId, uuid,
+            name -> own.stream().anyMatch(manifest -> SiteAccess.isWrittenBy(name, manifest.keys())))
+            .forEach(site -> sources.add(new AccessView(site)));
+        SiteAccess.readLatest(store, clusterId, uuid, _ -> true).forEach(site -> views.add(new AccessView(site)));
+      }
+    }
+    views.addAll(sources.subList(foreign.size(), sources.size()));
+    listUnversionedSiblings(foreign, logNames).forEach(manifest -> views.add(new AccessView(manifest)));
+    return new Selection(AccessView.mergeViews(sources, views, logNames),
+        AccessView.mergeViews(Stream.concat(manifests.stream().map(AccessView::new), sources.stream()).toList(),
+            List.of(), logNames),
+        views.stream().mapToLong(AccessView::getTimeMillis).max().orElse(0));
+  }
+
+  /** Returns the rights that earlier restores from this archive gave to the target. */
+  public List<ArchivedAccess> listRestoredAccess() {
+    return (targetUuid.isEmpty() ? List.<String>of() : listNames(getRecordDirectory())).stream()
+        .map(name -> ArchiveReader.awaitResult(SealedObjects.readValue(store, getRecordDirectory() + name, CODEC)))
+        .toList();
+  }
+
+  /** Records that the target has received {@code access}. */
+  public void recordRestoredAccess(ArchivedAccess access) {
+    if (!targetUuid.isEmpty() && !access.hasSameContent(ArchivedAccess.EMPTY)) {
+      ArchiveReader.awaitResult(SealedObjects.putValue(store, getRecordDirectory() + UUID.randomUUID(), CODEC, access));
+    }
+  }
+
+  /**
+   * Grants outlive their log, so the cluster that wrote a manifest has revoked those that it lacks. Release 0.3.0
+   * stored no UUID; a deletion under the target's name is taken for the target's own.
+   */
+  private boolean isOfTarget(Manifest manifest) {
+    String uuid = manifest.access().clusterUuid();
+    return uuid.isEmpty() ? manifest.deleted() && manifest.keys().isOfCluster(targetId) : uuid.equals(targetUuid);
+  }
+
+  /** A manifest of release 0.3.0 may belong to any cluster of that name, except a target that is a successor. */
+  private List<String> listSiteUuids(String clusterId, List<Manifest> manifests) {
+    Set<String> uuids = manifests.stream().map(manifest -> manifest.access().clusterUuid()).collect(Collectors.toSet());
+    return listNames(SiteAccess.DIRECTORY + clusterId + "/").stream().filter(uuid -> uuids.contains(uuid)
+        || uuids.contains("") && (!uuid.equals(targetUuid) || listNames(getRecordDirectory()).isEmpty())).toList();
+  }
+
+  /** Release 0.3.0 wrote no {@link SiteAccess}, so only the manifests of other logs show revocations. */
+  private List<Manifest> listUnversionedSiblings(List<Manifest> manifests, Set<String> logNames) {
+    List<ArchiveKeys> unversioned =
+        manifests.stream().filter(manifest -> manifest.access().clusterUuid().isEmpty()).map(Manifest::keys).toList();
+    if (unversioned.isEmpty()) {
+      return List.of();
+    }
+    Set<String> clusterIds = unversioned.stream().map(keys -> keys.instance().replaceFirst("-\\d+-\\d+$", ""))
+        .collect(Collectors.toSet());
+    return reader.listLogNames().stream()
+        .filter(name -> Partitions.findIndex(name).orElse(0) == 0 && !logNames.contains(Partitions.getLogName(name)))
+        .flatMap(this::listIntactManifests).filter(manifest -> manifest.access().clusterUuid().isEmpty()
+            && clusterIds.stream().anyMatch(manifest.keys()::isOfCluster))
+        .toList();
+  }
+
+  /** The damage of one log must not prevent the restore of another. */
+  private Stream<Manifest> listIntactManifests(String logName) {
+    try {
+      return reader.listManifests(logName).stream();
+    } catch (ArchiveException e) {
+      if (e.getKind() == ArchiveException.Kind.UNAVAILABLE) {
+        throw e;
+      }
+      return Stream.empty();
+    }
+  }
+
+  private String getRecordDirectory() {
+    return "@restored-access/" + targetUuid + "/";
+  }
+
+  private List<String> listNames(String directory) {
+    return ArchiveReader.awaitResult(store.listNames(directory, "", Integer.MAX_VALUE));
+  }
+
+  private static String getLogName(Manifest manifest) {
+    return Partitions.getLogName(manifest.keys().logName());
+  }
+}

@@ -1,0 +1,82 @@
+package io.tidemark.archive;
+
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.protocol.codec.Codec;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/**
+ * All grants, tokens and quotas of a cluster. They show the revocations that the manifest of a log which no longer
+ * uploads lacks. An object is named by the version of its rights and by the instance that wrote it.
+ *
+ * @param timeMillis when the object was written
+ */
+public record SiteAccess(long timeMillis, ArchivedAccess access) {
+  /** No log can have this name. */
+  static final String DIRECTORY = "@access/";
+  private static final Codec<SiteAccess> CODEC = Codec.of(SiteAccess.class);
+  private static final int MAX_LISTING_COUNT = 3;
+
+  /** Stores this object, and deletes the earlier ones of {@code writer}, which no other instance may delete. */
+  public CompletableFuture<Void> putAccess(ObjectStore store, String clusterId, ArchiveKeys writer) {
+    String directory = formatDirectory(clusterId, access.clusterUuid());
+    String name = ArchiveKeys.formatName(access.position(), access.changeMillis()) + formatWriterSuffix(writer);
+    return SealedObjects.putValue(store, directory + name, CODEC, this)
+        .thenCompose(_ -> store.listNames(directory, "", Integer.MAX_VALUE))
+        .thenCompose(names -> CompletableFuture.allOf(ArchiveKeys.parseNames(names).stream()
+            .filter(other -> isWrittenBy(other, writer) && other.first() < access.position())
+            .map(other -> store.deleteObject(directory + other.text())).toArray(CompletableFuture[]::new)));
+  }
+
+  /**
+   * Returns the objects among those that {@code filter} accepts whose version no other exceeds. One that cannot be read
+   * is returned without rights, since it may hold any revocation.
+   */
+  static List<SiteAccess> readLatest(ObjectStore store, String clusterId, String clusterUuid,
+      Predicate<ArchiveKeys.Name> filter) {
+    String directory = formatDirectory(clusterId, clusterUuid);
+    for (int listingCount = 1;; listingCount++) {
+      List<SiteAccess> latest = new ArrayList<>();
+      boolean isReplaced = false;
+      long maxChangeMillis = -1;
+      for (ArchiveKeys.Name name : ArchiveKeys
+          .parseNames(ArchiveReader.awaitResult(store.listNames(directory, "", Integer.MAX_VALUE))).reversed()) {
+        if (name.second() <= maxChangeMillis || !filter.test(name)) {
+          continue;
+        }
+        maxChangeMillis = name.second();
+        try {
+          latest.add(ArchiveReader.awaitResult(SealedObjects.readValue(store, directory + name.text(), CODEC)));
+        } catch (ArchiveException e) {
+          if (e.getKind() == ArchiveException.Kind.UNAVAILABLE) {
+            throw e;
+          }
+          isReplaced |= e.getKind() == ArchiveException.Kind.MISSING;
+          latest.add(new SiteAccess(name.second(),
+              new ArchivedAccess(List.of(), List.of(), List.of(), clusterUuid, name.first(), name.second())));
+        }
+      }
+      if (!isReplaced || listingCount == MAX_LISTING_COUNT) {
+        return latest;
+      }
+    }
+  }
+
+  static boolean isWrittenBy(ArchiveKeys.Name name, ArchiveKeys writer) {
+    return name.text().endsWith(formatWriterSuffix(writer));
+  }
+
+  static String formatDirectory(String clusterId, String clusterUuid) {
+    return DIRECTORY + clusterId + "/" + clusterUuid + "/";
+  }
+
+  /** A log's name and its instance together can exceed the length of a file name. */
+  private static String formatWriterSuffix(ArchiveKeys writer) {
+    return "-" + UUID.nameUUIDFromBytes((writer.logName() + "/" + writer.instance()).getBytes(StandardCharsets.UTF_8));
+  }
+}
