@@ -1,10 +1,16 @@
 package io.tidemark.api;
 
 import io.tidemark.client.AppendException;
+import io.tidemark.client.PartitionOffset;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.MissingRange;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** A failed operation, in the form in which users see it. */
 public class OperationFailure extends RuntimeException {
@@ -40,6 +46,33 @@ public class OperationFailure extends RuntimeException {
     return new OperationFailure(failure.getCode().name(),
         "line " + lineNumber + ": " + failure.getMessage() + ". " + outcome,
         new JsonObject().put("line", lineNumber).put("definitely_absent", failure.isDefinitelyAbsent()));
+  }
+
+  /**
+   * Like {@link #fromFailedLine}, for a partitioned log, whose other partitions may have stored later lines. It waits
+   * for {@code laterResults}, which are those of all later lines that were submitted.
+   */
+  public static OperationFailure fromFailedLine(AppendException failure, long lineNumber,
+      List<CompletableFuture<PartitionOffset>> laterResults) {
+    List<Long> storedLines = new ArrayList<>();
+    boolean isAbsent = failure.isDefinitelyAbsent();
+    for (int index = 0; index < laterResults.size(); index++) {
+      try {
+        laterResults.get(index).join();
+        storedLines.add(lineNumber + 1 + index);
+      } catch (CompletionException e) {
+        isAbsent &= !(e.getCause() instanceof AppendException later) || later.isDefinitelyAbsent();
+      }
+    }
+    if (isAbsent && storedLines.isEmpty()) {
+      return fromFailedLine(failure, lineNumber);
+    }
+    return new OperationFailure(ErrorCode.OUTCOME_UNKNOWN.name(),
+        "line " + lineNumber + ": " + failure.getCode() + ": " + failure.getMessage()
+            + ". Other partitions have stored "
+            + storedLines.size() + " later lines" + (isAbsent ? "." : ", and more may be stored."),
+        new JsonObject().put("line", lineNumber).put("definitely_absent", false).put("later_stored_lines",
+            storedLines));
   }
 
   /** Converts the failure of an atomic append. */

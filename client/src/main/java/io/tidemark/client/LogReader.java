@@ -11,6 +11,7 @@ import io.tidemark.protocol.record.RecordMatcher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -47,10 +48,23 @@ public final class LogReader implements AutoCloseable {
 
   static LogReader open(BlockingClient client, Response.LogLocation location, SubscriptionSpec spec,
       long consumerEpoch, @Nullable StartTimeSearch search, @Nullable ReadMemory memory, Consumer<LogReader> onClose) {
+    CompletableFuture<LogReader> opening = openAsync(client, location, spec, consumerEpoch, search, memory, onClose);
+    try {
+      return client.await(opening);
+    } catch (RuntimeException e) {
+      cancelOpening(opening);
+      throw e;
+    }
+  }
+
+  /** The caller closes the reader, or passes the result to {@link #cancelOpening}. */
+  @SuppressWarnings("FutureReturnValueIgnored") // The caller gets the failure.
+  static CompletableFuture<LogReader> openAsync(BlockingClient client, Response.LogLocation location,
+      SubscriptionSpec spec, long consumerEpoch, @Nullable StartTimeSearch search, @Nullable ReadMemory memory,
+      Consumer<LogReader> onClose) {
     ChunkQueue queue = new ChunkQueue(client.async.getAllocator(), search, memory);
     AsyncSubscription subscription = client.async.subscribe(location, spec, queue);
-    try {
-      ReadResponse.Subscribed opened = client.await(queue.getOpened());
+    CompletableFuture<LogReader> opening = queue.getOpened().thenApply(opened -> {
       LogVersion version =
           subscription.findVersion().orElse(new LogVersion(opened.leaderEpochId(), 0, Optional.empty()));
       PositionToken token = new PositionToken(location.logId(), version.endLeaderEpochId(), consumerEpoch,
@@ -60,10 +74,20 @@ public final class LogReader implements AutoCloseable {
       // A source of release 0.2.0 ignores the filter.
       reader.selector = spec.filter().matchesAll() ? null : new RecordMatcher(spec.filter());
       return reader;
-    } catch (RuntimeException e) {
-      subscription.close();
-      queue.close();
-      throw e;
+    });
+    opening.whenComplete((reader, error) -> {
+      if (error != null) {
+        subscription.close();
+        queue.close();
+      }
+    });
+    return opening;
+  }
+
+  /** Ends the subscription of a result of {@link #openAsync}, whether or not it has opened. */
+  static void cancelOpening(CompletableFuture<LogReader> opening) {
+    if (!opening.cancel(false) && !opening.isCompletedExceptionally()) {
+      opening.join().close();
     }
   }
 

@@ -5,16 +5,21 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.SnapshotResponse;
+import io.tidemark.protocol.model.ArchiveStatus;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.Precondition;
 import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.protocol.model.RetentionExplanation;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +37,7 @@ import java.util.stream.IntStream;
 final class PartitionCommands {
   /** A partition that has committed its deletion has no registered consumer. */
   private static final Set<ErrorCode> ABSENT_CONSUMER_CODES = Set.of(ErrorCode.UNKNOWN_CONSUMER, ErrorCode.UNKNOWN_LOG);
+  private static final Map<String, String> ARCHIVE_REMOVAL = Map.of("archive-uri", "");
 
   private final BlockingClient client;
   private final List<Response.LogLocation> partitions;
@@ -52,26 +58,57 @@ final class PartitionCommands {
     }
   }
 
-  /** Copies the settings of partition 0 until they are unchanged, so that concurrent updates converge. */
   Response.Settings updateSettings(Map<String, String> changes) {
     if (changes.getOrDefault("snapshot-policy", "").strip().equalsIgnoreCase("none")) {
       client.await(ConcurrentCalls.callEach(others, this::requireNoSnapshot));
     }
-    Response.Settings result =
-        client.commitCommand(first, new PolicyCommand.UpdateSettings(new TreeMap<>(changes)), Response.Settings.class);
+    Optional.ofNullable(changes.get("archive-uri")).ifPresent(this::requireLocalRecords);
+    Command update = new PolicyCommand.UpdateSettings(new TreeMap<>(changes));
+    Response.Settings result;
     try {
-      LogSettings copied = null;
-      LogSettings current = result.settings();
-      while (!others.isEmpty() && !current.equals(copied)) {
-        Command update = new PolicyCommand.UpdateSettings(current.toMap());
-        client.await(ConcurrentCalls.callEach(others, partition -> commitCommand(partition, update)));
-        copied = current;
-        current = client.queryLog(first, new Query.GetSettings(), Response.Settings.class).settings();
-      }
+      result = client.commitCommand(first, update, Response.Settings.class);
     } catch (TidemarkException e) {
-      throw createIncompleteException(e);
+      // An interrupted attempt has outdated its own position token.
+      result = Optional.of(e).filter(failure -> failure.getCode() == ErrorCode.CONDITION_FAILED)
+          .flatMap(unused -> findIncompleteSettings(changes)).orElseThrow(() -> e);
+    }
+    try {
+      // A log whose deletion waits for its archive accepts only this change, and no copy of all settings.
+      copySettings(changes.equals(ARCHIVE_REMOVAL) ? changes : result.settings().toMap(), result.settings());
+    } catch (TidemarkException e) {
+      // The change has completed the deletion.
+      if (e.getCode() != ErrorCode.UNKNOWN_LOG || !changes.equals(ARCHIVE_REMOVAL)) {
+        throw createIncompleteException(e);
+      }
     }
     return result;
+  }
+
+  /** Returns the settings of partition 0 if they include {@code changes}, and another partition lacks them. */
+  private Optional<Response.Settings> findIncompleteSettings(Map<String, String> changes) {
+    if (others.isEmpty()) {
+      return Optional.empty();
+    }
+    List<Response.Settings> current = client.await(ConcurrentCalls.callEach(partitions,
+        partition -> client.async.queryLog(partition, new Query.GetSettings(), client.timeout)
+            .thenApply(response -> Failures.castResponse(response, Response.Settings.class))));
+    LogSettings settings = current.get(0).settings();
+    return Optional.of(current.get(0)).filter(unused -> settings.withChanges(changes).equals(settings)
+        && current.stream().anyMatch(other -> !other.settings().equals(settings)));
+  }
+
+  /** Copies the settings of partition 0 until they are unchanged, so that concurrent updates converge. */
+  private void copySettings(Map<String, String> firstChanges, LogSettings firstSettings) {
+    Map<String, String> changes = firstChanges;
+    LogSettings copied = null;
+    LogSettings current = firstSettings;
+    while (!others.isEmpty() && !current.equals(copied)) {
+      commitEach(others, new PolicyCommand.UpdateSettings(changes),
+          changes.equals(ARCHIVE_REMOVAL) ? Set.of(ErrorCode.UNKNOWN_LOG) : Set.of(), new ConcurrentLinkedQueue<>());
+      copied = current;
+      current = client.queryLog(first, new Query.GetSettings(), Response.Settings.class).settings();
+      changes = current.toMap();
+    }
   }
 
   /** Registers the consumer wherever it is missing. A failure undoes nothing: another caller may rely on it. */
@@ -82,43 +119,74 @@ final class PartitionCommands {
     }
     validateRegistration(registration);
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
+    boolean isDeclared = false;
     try {
       commitEach(List.of(first), registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
       if (changed.isEmpty() && registration.shardCount() == 0) {
         // An earlier registration may have been for partition 0 alone.
         client.commitCommand(first, new ConsumerCommand.DeclareConsumer(name), Response.Done.class);
+        isDeclared = true;
       }
       commitEach(others, registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
+      if (!changed.isEmpty()) {
+        return ReadOptions.requireConsumer(
+            client.queryLog(first, new Query.FindStart(name), ConsumerResponse.StartPoint.class), first, name);
+      }
     } catch (TidemarkException e) {
-      throw changed.isEmpty() ? e : createIncompleteException(e);
+      throw changed.isEmpty() && !isDeclared ? e : createIncompleteException(e);
     }
-    if (changed.isEmpty()) {
-      throw TidemarkException.of(ErrorCode.CONSUMER_EXISTS,
-          "consumer " + Names.quote(name) + " is already registered on every partition of log " + quoteLogName());
-    }
-    return ReadOptions.requireConsumer(
-        client.queryLog(first, new Query.FindStart(name), ConsumerResponse.StartPoint.class), first, name);
+    throw TidemarkException.of(ErrorCode.CONSUMER_EXISTS,
+        "consumer " + Names.quote(name) + " is already registered on every partition of log " + quoteLogName());
   }
 
   void unregisterConsumer(String name) {
     Command removal = new ConsumerCommand.UnregisterConsumer(name);
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     try {
-      // A position token is that of partition 0, and an outdated one must change no partition.
-      boolean isConditional = client.token.filter(token -> !token.equals(PositionToken.ANY)).isPresent();
-      if (isConditional) {
+      // A position token is that of partition 0, and an outdated one must change no partition. While it is current,
+      // partition 0 is changed last, so that it stays valid for a repetition.
+      Optional<PositionToken> token = client.token.filter(found -> !found.equals(PositionToken.ANY));
+      if (token.isEmpty() || others.isEmpty()) {
+        commitEach(others, removal, ABSENT_CONSUMER_CODES, changed);
+      } else if (!unregisterFromOthers(name, token.get(), changed)) {
         client.commitCommand(first, removal, Response.Done.class);
         changed.add(first);
+        commitEach(others, removal, ABSENT_CONSUMER_CODES, changed);
+        return;
       }
-      commitEach(others, removal, ABSENT_CONSUMER_CODES, changed);
       if (changed.isEmpty()) {
         client.commitCommand(first, removal, Response.Done.class);
-      } else if (!isConditional) {
+      } else {
         commitEach(List.of(first), removal, ABSENT_CONSUMER_CODES, changed);
       }
     } catch (TidemarkException e) {
       throw changed.isEmpty() ? e : createIncompleteException(e);
     }
+  }
+
+  /**
+   * Returns false, and changes nothing, unless {@code token} names the consumer that partition 0 has. Each removal
+   * names the epoch that its partition had before that check, so a delayed one spares a later registration.
+   */
+  private boolean unregisterFromOthers(String name, PositionToken token, Queue<Response.LogLocation> changed) {
+    Query query = new Query.FindStart(name);
+    List<Map.Entry<Response.LogLocation, ConsumerResponse.StartPoint>> starts =
+        client.await(ConcurrentCalls.callEach(others,
+            partition -> client.async.queryLog(partition, query, client.timeout)
+                .thenApply(response -> Map.entry(partition,
+                    Failures.castResponse(response, ConsumerResponse.StartPoint.class)))));
+    ConsumerResponse.StartPoint start = client.queryLog(first, query, ConsumerResponse.StartPoint.class);
+    long epoch = token.getConsumerEpoch();
+    if (start.consumer().filter(consumer -> epoch == consumer.epoch() || epoch == start.readEpoch()).isEmpty()) {
+      return false;
+    }
+    client.await(ConcurrentCalls.callEach(starts,
+        entry -> recordChange(entry.getKey(),
+            client.async.commitCommand(entry.getKey(), new ConsumerCommand.UnregisterConsumer(name),
+                Optional.of(new Precondition(0, entry.getValue().readEpoch(), Optional.empty(), false)),
+                client.timeout),
+            ABSENT_CONSUMER_CODES, changed)));
+    return true;
   }
 
   /**
@@ -137,6 +205,12 @@ final class PartitionCommands {
 
   /** Refuses to complete a registration with other options, since the result would misstate the protection. */
   private void validateRegistration(ConsumerCommand.RegisterConsumer registration) {
+    if ((long) registration.shardCount() * partitions.size() > ShardNames.MAX_JOINED_COUNT) {
+      throw TidemarkException.of(ErrorCode.LIMIT_EXCEEDED, "shardCount=" + registration.shardCount() + " in each of "
+          + partitions.size() + " partitions exceeds the " + ShardNames.MAX_JOINED_COUNT
+          + " shards that instances can share; use at most " + ShardNames.MAX_JOINED_COUNT / partitions.size()
+          + ", or register and join each partition by its name");
+    }
     List<Optional<ConsumerInfo>> consumers =
         client.await(ConcurrentCalls.callEach(partitions, partition -> checkPartition(partition, registration)));
     if (consumers.stream().allMatch(Optional::isPresent)) {
@@ -172,6 +246,32 @@ final class PartitionCommands {
     });
   }
 
+  /** Partition 0 would otherwise change its archive, although another partition has records only in that. */
+  private void requireLocalRecords(String archiveUri) {
+    try {
+      List<Response> responses = client.await(ConcurrentCalls.callEach(others,
+          partition -> client.async.queryLog(partition, new Query.ExplainRetention(), client.timeout)));
+      for (int index = 0; index < others.size(); index++) {
+        RetentionExplanation state =
+            Failures.castResponse(responses.get(index), RetentionResponse.Explanation.class).explanation();
+        long localFloorOffset = state.archive().map(ArchiveStatus::localFloorOffset).orElse(0L);
+        if (localFloorOffset > state.floorOffset() && !client
+            .queryLog(others.get(index), new Query.GetSettings(), Response.Settings.class).settings().archiveUri()
+            .equals(archiveUri.strip())) {
+          client.queryLog(first, new Query.FindStart(""), ConsumerResponse.StartPoint.class);
+          throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "offsets [" + state.floorOffset() + ", "
+              + localFloorOffset + ") of partition " + Names.quote(others.get(index).name()) + " are only in its "
+              + "archive; to change archive-uri, first trim it to offset " + localFloorOffset);
+        }
+      }
+    } catch (TidemarkException e) {
+      // A deleted log may give up its records.
+      if (e.getCode() != ErrorCode.UNKNOWN_LOG) {
+        throw e;
+      }
+    }
+  }
+
   private CompletableFuture<Response> requireOffset(Response.LogLocation partition, long requestedOffset) {
     return client.async.queryLog(partition, new Query.GetOffsets(), client.timeout).thenApply(response -> {
       Response.Offsets offsets = Failures.castResponse(response, Response.Offsets.class);
@@ -190,10 +290,15 @@ final class PartitionCommands {
   private void commitEach(List<Response.LogLocation> targets, Command command, Set<ErrorCode> unchangedCodes,
       Queue<Response.LogLocation> changed) {
     client.await(ConcurrentCalls.callEach(targets,
-        partition -> commitCommand(partition, command).thenApply(unused -> changed.add(partition))
-            .exceptionallyCompose(error -> unchangedCodes.contains(Failures.unwrapFailure(error).code())
-                ? CompletableFuture.completedFuture(false)
-                : CompletableFuture.failedFuture(error))));
+        partition -> recordChange(partition, commitCommand(partition, command), unchangedCodes, changed)));
+  }
+
+  private static CompletableFuture<Boolean> recordChange(Response.LogLocation partition,
+      CompletableFuture<Response> commit, Set<ErrorCode> unchangedCodes, Queue<Response.LogLocation> changed) {
+    return commit.thenApply(unused -> changed.add(partition))
+        .exceptionallyCompose(error -> unchangedCodes.contains(Failures.unwrapFailure(error).code())
+            ? CompletableFuture.completedFuture(false)
+            : CompletableFuture.failedFuture(error));
   }
 
   private CompletableFuture<Response> commitCommand(Response.LogLocation partition, Command command) {
@@ -202,7 +307,7 @@ final class PartitionCommands {
   }
 
   private TidemarkException createIncompleteException(TidemarkException cause) {
-    return TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN, "the change has reached only some partitions of log "
+    return TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN, "the change may have reached only some partitions of log "
         + quoteLogName() + "; repeat it. " + cause.getCode() + ": " + cause.getFailure().message());
   }
 

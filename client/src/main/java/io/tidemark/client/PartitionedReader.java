@@ -1,10 +1,8 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.MemoryQuota;
 import java.time.Duration;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,18 +26,23 @@ public final class PartitionedReader implements AutoCloseable {
   private final Map<Integer, LogReader> readers = new ConcurrentHashMap<>();
   private final Map<Integer, LogConsumer> consumers = new ConcurrentHashMap<>();
   private final Set<Integer> unfinishedPartitions = ConcurrentHashMap.newKeySet();
-  /** The partitions that may have records or a failure, in the order in which they are polled. */
-  private final Set<Integer> readyPartitions = new LinkedHashSet<>();
+  private final ReadyPartitions readyPartitions = new ReadyPartitions();
   private final ReadMemory memory;
   private @Nullable LogReader lastReader;
-  private boolean closed;
 
   private PartitionedReader(BlockingClient client, int partitionCount) {
     this.client = client;
+    memory = createMemory(client, partitionCount, null);
+  }
+
+  /** Returns the memory for each of {@code partitionCount} readers, within {@code limit} if that is not null. */
+  static ReadMemory createMemory(BlockingClient client, int partitionCount, @Nullable ReadMemory limit) {
     long totalBytes = (long) WINDOW_COUNT * client.async.getOptions().getReadWindowBytes();
+    int windowBytes = (int) Math.min(Integer.MAX_VALUE, Math.max(MIN_WINDOW_BYTES, totalBytes / partitionCount));
     // Credit keeps the usual total below the quota. The quota bounds the batches that exceed a partition's credit.
-    memory = new ReadMemory(new MemoryQuota(WINDOW_COUNT * totalBytes, client.async.getEventLoop()), () -> 0, () -> {},
-        (int) Math.min(Integer.MAX_VALUE, Math.max(MIN_WINDOW_BYTES, totalBytes / partitionCount)));
+    return limit != null ? limitWindow(limit, windowBytes)
+        : new ReadMemory(new MemoryQuota(WINDOW_COUNT * totalBytes, client.async.getEventLoop()), () -> 0, () -> {},
+            windowBytes);
   }
 
   /** {@code openPartition} adds the reader or consumer of one partition, and runs for several at once. */
@@ -62,7 +65,8 @@ public final class PartitionedReader implements AutoCloseable {
   /**
    * Returns the next records of one partition, and invalidates the previous batch. Returns empty if none arrive within
    * {@code timeout}, or if the reader {@linkplain #isAtEnd() is at its end}. A partition that has failed throws as
-   * {@link LogReader#poll} does, whenever it has its turn.
+   * {@link LogReader#poll} does, whenever it has its turn. With a filter, a batch may have no records and still advance
+   * {@link RecordBatch#nextOffset()}.
    */
   public Optional<PartitionBatch> poll(Duration timeout) {
     if (!timeout.isZero()) {
@@ -73,20 +77,16 @@ public final class PartitionedReader implements AutoCloseable {
     }
     long startNanos = System.nanoTime();
     while (true) {
-      int partition = takeReadyPartition(startNanos, TimeUnit.NANOSECONDS.convert(timeout));
+      int partition = readyPartitions
+          .takePartition(isAtEnd() ? 0 : TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos));
       if (partition < 0) {
         return Optional.empty();
       }
       RecordBatch batch = pollPartition(partition);
-      if (!batch.isEmpty()) {
+      if (batch.nextOffset() > batch.firstOffset()) {
         return Optional.of(new PartitionBatch(partition, batch));
       }
       getReader(partition).releaseBatch();
-      // A filter can skip records for longer than the timeout.
-      if (batch.nextOffset() > batch.firstOffset()
-          && System.nanoTime() - startNanos >= TimeUnit.NANOSECONDS.convert(timeout)) {
-        return Optional.empty();
-      }
     }
   }
 
@@ -133,10 +133,7 @@ public final class PartitionedReader implements AutoCloseable {
   /** Ends all subscriptions and invalidates the last batch. A waiting {@link #poll} fails with the code CLOSED. */
   @Override
   public void close() {
-    synchronized (this) {
-      closed = true;
-      notifyAll();
-    }
+    readyPartitions.close();
     readers.values().forEach(LogReader::close);
   }
 
@@ -146,8 +143,11 @@ public final class PartitionedReader implements AutoCloseable {
 
   /** Returns the memory for one partition, within {@code limit} if that is not null. */
   ReadMemory selectMemory(@Nullable ReadMemory limit) {
-    return limit == null ? memory
-        : new ReadMemory(limit.quota(), limit.getProgress(), limit.onStalled(), memory.maxWindowBytes());
+    return limit == null ? memory : limitWindow(limit, memory.maxWindowBytes());
+  }
+
+  private static ReadMemory limitWindow(ReadMemory limit, int maxWindowBytes) {
+    return new ReadMemory(limit.quota(), limit.getProgress(), limit.onStalled(), maxWindowBytes);
   }
 
   void addConsumer(int partition, LogConsumer consumer) {
@@ -160,8 +160,8 @@ public final class PartitionedReader implements AutoCloseable {
     if (!reader.isAtEnd()) {
       unfinishedPartitions.add(partition);
     }
-    reader.setListener(() -> markReady(partition));
-    markReady(partition);
+    reader.setListener(() -> readyPartitions.markReady(partition));
+    readyPartitions.markReady(partition);
   }
 
   private RecordBatch pollPartition(int partition) {
@@ -178,7 +178,7 @@ public final class PartitionedReader implements AutoCloseable {
       if (reader.isAtEnd()) {
         unfinishedPartitions.remove(partition);
       } else if (!isDrained) {
-        markReady(partition);
+        readyPartitions.markReady(partition);
       }
     }
   }
@@ -190,32 +190,5 @@ public final class PartitionedReader implements AutoCloseable {
           "partition=" + partition + " is not among the " + readers.size() + " that are read");
     }
     return reader;
-  }
-
-  private synchronized void markReady(int partition) {
-    if (readyPartitions.add(partition)) {
-      notifyAll();
-    }
-  }
-
-  /** Returns -1 after the timeout or at the end. */
-  private synchronized int takeReadyPartition(long startNanos, long timeoutNanos) {
-    try {
-      while (!closed && readyPartitions.isEmpty()) {
-        long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
-        if (remainingNanos <= 0 || isAtEnd()) {
-          return -1;
-        }
-        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
-      }
-    } catch (InterruptedException e) {
-      throw BlockingClient.restoreInterrupt(e);
-    }
-    if (closed) {
-      throw TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
-    }
-    int partition = readyPartitions.iterator().next();
-    readyPartitions.remove(partition);
-    return partition;
   }
 }

@@ -98,6 +98,15 @@ public final class PartitionedSession implements AutoCloseable {
     return client.await(getWriter(Objects.checkIndex(partition, writers.length)).getOpened()).getLastNumber();
   }
 
+  /** Returns {@link AppendSession#getMaxRecordBytes()} of the partition of {@code key}, or without one of the next. */
+  public int getMaxRecordBytes(byte @Nullable [] key) {
+    PartitionWriter writer;
+    synchronized (this) {
+      writer = getWriter(selectPartition(AppendSession.NO_NUMBER, key, 0));
+    }
+    return client.await(writer.getOpened()).getMaxRecordBytes();
+  }
+
   /**
    * Waits until all earlier records are acknowledged or have failed.
    *
@@ -138,8 +147,9 @@ public final class PartitionedSession implements AutoCloseable {
 
   private synchronized CompletableFuture<Response> callWriters(
       Function<AsyncSession, CompletableFuture<Response>> action) {
-    return CompletableFuture.allOf(Arrays.stream(writers).filter(Objects::nonNull)
-        .map(writer -> writer.callWhenOpen(action)).toArray(CompletableFuture[]::new))
+    return ConcurrentCalls
+        .combineResults(
+            Arrays.stream(writers).filter(Objects::nonNull).map(writer -> writer.callWhenOpen(action)).toList())
         .thenApply(unused -> Response.DONE);
   }
 

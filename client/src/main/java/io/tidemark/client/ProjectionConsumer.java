@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.RecordFilter;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The consumer of one run of a projection. The run takes it over once. After a failure it continues in the same epoch,
@@ -21,8 +22,15 @@ final class ProjectionConsumer {
   private final ProjectionOptions options;
   /** The epoch that this run holds; 0 before it has one, or while its own command may have changed it. */
   private long epoch;
+  /** The filter with which this run reads, once that is known. */
+  private @Nullable RecordFilter filter;
+  /** A protected consumer is registered again only if it was evicted before the run: by a decision up to this one. */
+  private long maxDecisionId;
 
-  ProjectionConsumer(TidemarkClient client, ProjectionOptions options) {
+  ProjectionConsumer(TidemarkClient client, ProjectionOptions options, @Nullable RecordFilter filter,
+      long maxDecisionId) {
+    this.filter = filter;
+    this.maxDecisionId = maxDecisionId;
     this.options = options;
     calls = client.getBlockingClient();
   }
@@ -75,21 +83,26 @@ final class ProjectionConsumer {
     return consumer.filter(found -> found.state() == ConsumerInfo.State.REGISTERED || !options.evictable());
   }
 
-  /** State of the matching records must never be restored by a reader with another filter. Returns the filter. */
-  private RecordFilter requireQualifiedKind(Response.LogLocation location) {
-    RecordFilter filter =
-        calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class)
-            .consumer().map(ConsumerInfo::filter).orElse(RecordFilter.ALL);
-    if (!filter.matchesAll() && !(ShardNames.isShard(options.consumerName())
-        && options.snapshotKind().equals(filter.qualifySnapshotKind(options.snapshotKind())))) {
-      throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(options.consumerName())
-          + " reads only " + filter + "; register it with at least one shard, and use ShardedProjectionRunner");
+  /** State of the matching records must never be restored or continued by a reader with another filter. */
+  private RecordFilter requireFilter(Response.LogLocation location, ConsumerResponse.StartPoint start) {
+    String name = options.consumerName();
+    if (filter != null && ShardNames.isShard(name)) {
+      ReadOptions.requireConsumer(start, location, name);
     }
-    return filter;
+    RecordFilter registered = start.consumer().map(ConsumerInfo::filter).orElse(RecordFilter.ALL);
+    if (filter != null && !filter.equals(registered)) {
+      throw TidemarkException.of(ErrorCode.CONDITION_FAILED, "consumer " + Names.quote(name) + " is registered with "
+          + "the filter [" + registered + "], but this run reads with [" + filter + "]; start the projection again");
+    }
+    if (!registered.matchesAll() && !(ShardNames.isShard(name)
+        && options.snapshotKind().equals(registered.qualifySnapshotKind(options.snapshotKind())))) {
+      throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(name) + " reads only "
+          + registered + "; register it with at least one shard, and use ShardedProjectionRunner");
+    }
+    return registered;
   }
 
-  private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
-    RecordFilter filter = requireQualifiedKind(location);
+  private void registerConsumer(Response.LogLocation location, long checkpointOffset) {
     boolean wasHolder = epoch != 0;
     try {
       // The offset is that of a listed snapshot, or ProjectionHistory has verified it.
@@ -107,11 +120,23 @@ final class ProjectionConsumer {
             + Names.quote(options.consumerName()) + " again; stop this instance");
       }
     }
+  }
+
+  private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
+    ConsumerResponse.StartPoint start =
+        calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class);
+    RecordFilter readFilter = requireFilter(location, start);
+    // Without a registration, the opening reports the eviction.
+    if (epoch != 0 || options.evictable() || start.consumer()
+        .map(found -> found.state() == ConsumerInfo.State.EVICTED && found.evictionDecisionId() <= maxDecisionId)
+        .orElse(true)) {
+      registerConsumer(location, checkpointOffset);
+    }
     epoch = 0;
     Command open = new ConsumerCommand.OpenConsumer(options.consumerName(),
         Optional.of(new ConsumerCommand.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner(),
             Optional.of(checkpointOffset))),
-        filter);
+        readFilter);
     ConsumerInfo consumer = calls.commitCommand(location, open, ConsumerResponse.ConsumerResult.class).consumer();
     if (consumer.evictable() != options.evictable() || !consumer.snapshotKind().equals(options.snapshotKind())) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "consumer " + Names.quote(consumer.name())
@@ -119,6 +144,8 @@ final class ProjectionConsumer {
           + Names.quote(consumer.snapshotKind()) + ", which cannot change until every node is upgraded");
     }
     epoch = consumer.epoch();
+    filter = readFilter;
+    maxDecisionId = 0;
     return consumer;
   }
 }

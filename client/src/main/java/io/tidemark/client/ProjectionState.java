@@ -53,6 +53,11 @@ final class ProjectionState {
   private record OpenedConsumer(Response.LogLocation location, ConsumerInfo info, CheckpointWriter checkpoints) {}
 
   ProjectionState(TidemarkClient client, ProjectionOptions options, Projection projection) {
+    this(client, options, projection, new ProjectionConsumer(client, options, null, Long.MAX_VALUE));
+  }
+
+  ProjectionState(TidemarkClient client, ProjectionOptions options, Projection projection,
+      ProjectionConsumer registration) {
     this.client = client;
     this.options = options;
     this.projection = projection;
@@ -60,11 +65,16 @@ final class ProjectionState {
     history = new ProjectionHistory(client, options, projection);
     snapshots = new ProjectionSnapshots(client.getSnapshots(), options, projection);
     nextOffset = projection.getDurableOffset();
-    registration = new ProjectionConsumer(client, options);
+    this.registration = registration;
   }
 
   long getNextOffset() {
     return nextOffset;
+  }
+
+  /** Returns the id of the history of the records below {@link #getNextOffset()}, or 0 if it is unknown. */
+  long getLeaderEpochId() {
+    return history.getLeaderEpochId();
   }
 
   boolean isApplying() {
@@ -77,7 +87,12 @@ final class ProjectionState {
       throw new IllegalStateException("the projection failed at offset " + nextOffset + ", so its state is unknown; "
           + "reset it to its durable offset, and create a new runner");
     }
-    registration = new ProjectionConsumer(client, options);
+    registration = new ProjectionConsumer(client, options, null, Long.MAX_VALUE);
+  }
+
+  /** Returns whether {@code exception} is that of an outage, which a runner waits through. */
+  static boolean isRetried(TidemarkException exception) {
+    return RETRIED_CODES.contains(exception.getCode());
   }
 
   /** Returns whether {@link #openConsumer} can continue after {@code exception}. */
@@ -196,7 +211,7 @@ final class ProjectionState {
     }
     return exception instanceof ConsumerEvictedException
         ? options.evictable()
-        : RETRIED_CODES.contains(exception.getCode());
+        : isRetried(exception);
   }
 
   private void publishPeriodicSnapshot() {
@@ -227,7 +242,7 @@ final class ProjectionState {
       }
     } catch (TidemarkException e) {
       // A full log refuses the checkpoints of consumers that do not hold its floor yet.
-      if (!RETRIED_CODES.contains(e.getCode()) && e.getCode() != ErrorCode.DISK_FULL) {
+      if (!isRetried(e) && e.getCode() != ErrorCode.DISK_FULL) {
         throw e;
       }
       LOGGER.warn("Projection {} could not checkpoint: {}", options.consumerName(), e.getMessage());

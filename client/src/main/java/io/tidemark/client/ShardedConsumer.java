@@ -1,31 +1,28 @@
 package io.tidemark.client;
 
-import io.tidemark.client.internal.CheckpointWriter;
+import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.ShardMembership;
-import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.ShardNames;
-import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
-import io.tidemark.protocol.model.RecordFilter;
-import io.tidemark.protocol.record.RecordMatcher;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,81 +32,85 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ShardedConsumer implements AutoCloseable {
   private static final long ASSIGNMENT_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-  private static final class Shard {
-    final ConsumerInfo consumer;
-    final CheckpointWriter checkpoints;
-    long nextOffset;
-    long leaderEpochId;
-    CompletableFuture<Long> lastCheckpoint = CompletableFuture.completedFuture(0L);
-
-    Shard(ConsumerInfo consumer, CheckpointWriter checkpoints) {
-      this.consumer = consumer;
-      this.checkpoints = checkpoints;
-      nextOffset = consumer.checkpointOffset();
-    }
-  }
+  /** A poll that has only skipped records returns after this time, so that the caller checkpoints them. */
+  private static final long MAX_SKIP_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** How long the first poll of a resumed instance waits for the partitions whose turn it is. */
+  private static final long TURN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long MIN_EPOCH_CHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
+  private static final long EPOCH_CHECK_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final BlockingClient client;
-  private final String logName;
-  private final ReadOptions options;
-  private final List<Response.LogLocation> partitions;
-  /** The partition number of {@code partitions.get(0)}; above 0 only if {@code logName} names one partition. */
+  private final List<PartitionShards> partitions;
+  private final ReadyPartitions readyPartitions = new ReadyPartitions();
+  /** The partition number of {@code partitions.get(0)}; above 0 only if the instance has joined one partition. */
   private final int firstPartition;
-  private final boolean hasKeyShards;
-  /** The registered filter of the first key shard when this instance joined. */
-  private final RecordFilter firstFilter;
   private final int shardsPerPartition;
   private final ShardMembership membership;
-  private final NavigableMap<Integer, Shard> shards = new TreeMap<>();
-  private final @Nullable ReadMemory memory;
-  private @Nullable PartitionedReader reader;
-  private long leaseId;
+  private ShardMembership.Assignment assignment = new ShardMembership.Assignment(0, List.of());
+  private Map<Integer, Set<Integer>> assignedByPartition = Map.of();
+  private long updateNanos;
+  /** The index of the partition of the last records. */
   private int partition;
+  /** The index of the partition that a resumed instance polls first. */
+  private int nextPartition;
+  private boolean isResumed;
+  private boolean hasSkippedRecords;
   private boolean closed;
 
   ShardedConsumer(BlockingClient client, String logName, ReadOptions options, Optional<SuspendedInstance> suspended,
       @Nullable ReadMemory memory) {
-    this.memory = memory;
     this.client = client;
-    this.logName = logName;
-    this.options = options;
     String name = options.getConsumerName();
-    partitions = client.resolvePartitions(logName);
-    firstPartition = Partitions.findIndex(partitions.get(0).name()).orElse(0);
-    Optional<ConsumerInfo> firstShard = findStart(ShardNames.formatName(name, 0)).consumer();
+    List<Response.LogLocation> locations = client.resolvePartitions(logName);
+    Response.LogLocation first = locations.get(0);
+    firstPartition = Partitions.findIndex(first.name()).orElse(0);
+    Optional<ConsumerInfo> firstShard = findStart(first, ShardNames.formatName(name, 0)).consumer();
     if (firstShard.isEmpty()) {
-      ReadOptions.requireConsumer(findStart(name), partitions.get(0), name);
+      ReadOptions.requireConsumer(findStart(first, name), first, name);
     }
-    hasKeyShards = firstShard.isPresent();
-    firstFilter = firstShard.map(ConsumerInfo::filter).orElse(RecordFilter.ALL);
-    shardsPerPartition = firstShard.map(shard -> shard.filter().shardCount()).orElse(1);
-    membership = new ShardMembership(client.async, partitions.get(0), name, shardsPerPartition * partitions.size());
-    suspended.filter(instance -> instance.logId() == partitions.get(0).logId()).ifPresentOrElse(this::resumeInstance,
-        membership::join);
+    var context = new PartitionShards.Context(client, options, firstShard.map(ConsumerInfo::filter),
+        PartitionedReader.createMemory(client, locations.size(), memory),
+        MIN_EPOCH_CHECK_NANOS + locations.size() * EPOCH_CHECK_NANOS_PER_PARTITION);
+    shardsPerPartition = context.getShardCount();
+    ReadyPartitions ready = readyPartitions;
+    partitions = IntStream.range(0, locations.size())
+        .mapToObj(index -> new PartitionShards(context, locations.get(index), () -> ready.markReady(index))).toList();
+    membership = new ShardMembership(client.async, first, name, shardsPerPartition * partitions.size());
+    suspended.ifPresentOrElse(this::resumeInstance, membership::join);
   }
 
-  /** Returns the next records of this instance's shards in one partition, or none after {@code timeout}. */
+  /**
+   * Returns the next records of this instance's shards in one partition. The batch is empty after {@code timeout}, or
+   * earlier if the filter has skipped records. Fails with the code HISTORY_DIVERGED if a restore has discarded records
+   * that this instance has returned.
+   */
   public RecordBatch poll(Duration timeout) {
+    if (closed) {
+      throw TidemarkException.of(ErrorCode.CLOSED, "the consumer is closed");
+    }
+    if (!timeout.isZero()) {
+      client.checkMayBlock();
+    }
     long startNanos = System.nanoTime();
-    long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
-    do {
-      try {
-        updateShards();
-        Optional<PartitionBatch> batch = pollReader(Duration.ofNanos(Math.min(remainingNanos, ASSIGNMENT_CHECK_NANOS)));
-        if (batch.isPresent()) {
-          partition = batch.get().partition();
-          return batch.get().records();
-        }
-      } catch (TidemarkException e) {
-        closeReader();
-        if (!Failures.isTransient(e.getFailure())) {
-          throw e;
-        }
+    long timeoutNanos = TimeUnit.NANOSECONDS.convert(timeout);
+    partitions.get(partition).findReader().ifPresent(LogReader::releaseBatch);
+    hasSkippedRecords = false;
+    updateShards();
+    Optional<RecordBatch> batch = isResumed ? pollInTurn() : Optional.empty();
+    while (batch.isEmpty()) {
+      long remainingNanos =
+          Math.min(timeoutNanos, hasSkippedRecords ? MAX_SKIP_NANOS : timeoutNanos) - (System.nanoTime() - startNanos);
+      int index = readyPartitions.takePartition(Math.min(remainingNanos, ASSIGNMENT_CHECK_NANOS));
+      batch = index < 0 ? Optional.empty() : pollPartition(index);
+      // A ready partition may have nothing, so even a poll without a timeout tries each of them.
+      if (batch.isEmpty() && remainingNanos <= 0 && (index < 0 || hasSkippedRecords)) {
+        return new RecordBatch(List.of(), 0);
       }
-      remainingNanos = TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos);
-    } while (remainingNanos > 0);
-    return new RecordBatch(List.of(), 0);
+      if (batch.isEmpty()) {
+        updateShardsIfDue();
+      }
+    }
+    return batch.get();
   }
 
   /** Returns the partition of the last records; 0 in a log without partitions. */
@@ -119,7 +120,8 @@ public final class ShardedConsumer implements AutoCloseable {
 
   /** Returns {@link LogReader#getPositionToken()} of the last records. */
   public PositionToken getPositionToken() {
-    return Objects.requireNonNull(reader, "the last poll returned no records").getPositionToken(partition);
+    return partitions.get(partition).findReader()
+        .orElseThrow(() -> new IllegalStateException("the last poll returned no records")).getPositionToken();
   }
 
   /**
@@ -127,7 +129,9 @@ public final class ShardedConsumer implements AutoCloseable {
    * from 0 if the instance has joined that partition by its name.
    */
   public List<Integer> listShards() {
-    return List.copyOf(shards.keySet());
+    return IntStream.range(0, partitions.size()).boxed().flatMap(
+        index -> partitions.get(index).shards.keySet().stream().map(shard -> index * shardsPerPartition + shard))
+        .toList();
   }
 
   /**
@@ -145,7 +149,7 @@ public final class ShardedConsumer implements AutoCloseable {
 
   /**
    * Checkpoints all polled records, and those that the filter has skipped. It ignores a shard that another instance
-   * has taken over, which repeats those records.
+   * has taken over, which repeats those records. In a full log it may move only the shards that hold the floor.
    */
   public void checkpoint() {
     client.await(checkpointAsync());
@@ -153,16 +157,9 @@ public final class ShardedConsumer implements AutoCloseable {
 
   /** Like {@link #checkpoint}, without waiting. The result is the number of shards that had progress. */
   public CompletableFuture<Integer> checkpointAsync() {
-    List<CompletableFuture<Long>> commits = new ArrayList<>();
-    for (Shard shard : shards.values()) {
-      if (shard.nextOffset > shard.checkpoints.getCommittedOffset()) {
-        shard.lastCheckpoint = shard.checkpoints.commitCheckpoint(shard.nextOffset, shard.leaderEpochId);
-        commits.add(shard.lastCheckpoint.exceptionallyCompose(
-            error -> Failures.unwrapFailure(error).code() == ErrorCode.CONSUMER_FENCED
-                ? CompletableFuture.completedFuture(0L) : CompletableFuture.failedFuture(error)));
-      }
-    }
-    return CompletableFuture.allOf(commits.toArray(new CompletableFuture<?>[0])).thenApply(unused -> commits.size());
+    List<CompletableFuture<Integer>> commits = partitions.stream().filter(held -> !closed && !held.shards.isEmpty())
+        .map(PartitionShards::checkpointAsync).toList();
+    return ConcurrentCalls.combineResults(commits).thenApply(counts -> counts.stream().reduce(0, Integer::sum));
   }
 
   /**
@@ -172,15 +169,27 @@ public final class ShardedConsumer implements AutoCloseable {
    * @param endOffset the records of the last poll from this offset on will be returned again
    */
   public String suspend(long endOffset) {
-    requireOpen();
-    closed = true;
-    closeReader();
+    if (closed) {
+      throw TidemarkException.of(ErrorCode.CLOSED, "the consumer is closed");
+    }
+    ShardMembership.Member member;
+    try {
+      stopReading();
+    } finally {
+      member = membership.suspend();
+    }
     List<SuspendedInstance.ShardPosition> positions = new ArrayList<>();
-    shards.forEach((index, shard) -> positions.add(new SuspendedInstance.ShardPosition(index, shard.consumer.epoch(),
-        index / shardsPerPartition == partition ? Math.min(shard.nextOffset, endOffset) : shard.nextOffset,
-        shard.leaderEpochId)));
-    ShardMembership.Member member = membership.suspend();
-    return new SuspendedInstance(partitions.get(0).logId(), member.instanceId(), member.sequence(), positions).format();
+    for (int index : listShards()) {
+      PartitionShards.Shard shard = getShard(index);
+      positions.add(new SuspendedInstance.ShardPosition(index, shard.consumer.epoch(),
+          index / shardsPerPartition == partition ? Math.min(shard.nextOffset, endOffset) : shard.nextOffset,
+          shard.leaderEpochId));
+    }
+    Map<Integer, ReadHistory.Position> histories = new TreeMap<>();
+    IntStream.range(0, partitions.size()).forEach(
+        index -> partitions.get(index).history.findPosition().ifPresent(position -> histories.put(index, position)));
+    return new SuspendedInstance(partitions.get(0).location.logId(), member.instanceId(), member.sequence(), positions,
+        histories, nextPartition).format();
   }
 
   /** Waits for the requested checkpoints, and hands the shards to the other instances. */
@@ -189,138 +198,178 @@ public final class ShardedConsumer implements AutoCloseable {
     if (closed) {
       return;
     }
-    closed = true;
     CompletableFuture<Response> departure;
     try {
-      closeReader();
-      listShards().forEach(this::removeShard);
+      stopReading();
     } finally {
+      partitions.forEach(held -> held.releaseShards(unused -> true));
       departure = membership.leave();
     }
     client.await(departure);
   }
 
+  private void stopReading() {
+    closed = true;
+    partitions.forEach(PartitionShards::closeReader);
+    partitions.forEach(PartitionShards::stopReading);
+  }
+
   /** Keeps the shards that no other instance has opened since. */
   private void resumeInstance(SuspendedInstance instance) {
-    Map<Integer, List<ConsumerInfo>> consumersByPartition = new TreeMap<>();
-    for (SuspendedInstance.ShardPosition position : instance.shards()) {
-      int partitionIndex = Math.floorDiv(position.index(), shardsPerPartition);
-      if (partitionIndex < 0 || partitionIndex >= partitions.size()) {
-        continue;
+    isResumed = true;
+    nextPartition = Math.floorMod(instance.nextPartition(), partitions.size());
+    instance.historiesByPartition().forEach((index, position) -> {
+      if (index >= 0 && index < partitions.size()) {
+        partitions.get(index).history.recordPosition(position.offset(), position.leaderEpochId());
       }
-      Response.LogLocation location = partitions.get(partitionIndex);
-      consumersByPartition.computeIfAbsent(partitionIndex,
-          unused -> client.queryLog(location, new Query.ListConsumers(), ConsumerResponse.ConsumerList.class)
-              .consumers())
-          .stream().filter(consumer -> consumer.epoch() == position.epoch()
-              && consumer.state() == ConsumerInfo.State.REGISTERED
-              && consumer.name().equals(formatShardName(position.index())))
-          .forEach(consumer -> {
-            Shard shard = new Shard(consumer, new CheckpointWriter(client.async, location, consumer));
-            shard.nextOffset = Math.max(shard.nextOffset, position.nextOffset());
-            shard.leaderEpochId = position.leaderEpochId();
-            shards.put(position.index(), shard);
-          });
-    }
+    });
+    boolean isSameLog = instance.logId() == partitions.get(0).location.logId();
+    // A restore changes the epochs of the shards, or the id of the log.
+    List<PartitionShards> changed = isSameLog ? resumeShards(instance.shards()) : partitions;
+    changed.forEach(held -> held.history.startVerification());
+    changed.forEach(held -> held.history.awaitVerification());
     checkpoint();
     client
         .await(membership.resume(new ShardMembership.Member(instance.instanceId(), instance.sequence()), listShards()));
   }
 
-  private String formatShardName(int index) {
-    String name = options.getConsumerName();
-    return hasKeyShards ? ShardNames.formatName(name, index % shardsPerPartition) : name;
+  /** Returns the partitions of the shards that could not be resumed. */
+  private List<PartitionShards> resumeShards(List<SuspendedInstance.ShardPosition> positions) {
+    Map<Integer, List<SuspendedInstance.ShardPosition>> positionsByPartition = positions.stream()
+        .filter(position -> position.index() >= 0 && position.index() / shardsPerPartition < partitions.size())
+        .collect(Collectors.groupingBy(position -> position.index() / shardsPerPartition));
+    List<Integer> indexes = List.copyOf(positionsByPartition.keySet());
+    List<Response> responses = client.await(ConcurrentCalls.callEach(indexes,
+        index -> client.async.queryLog(partitions.get(index).location, new Query.ListConsumers(), client.timeout)));
+    List<PartitionShards> changed = new ArrayList<>();
+    for (int index = 0; index < indexes.size(); index++) {
+      PartitionShards held = partitions.get(indexes.get(index));
+      Map<String, ConsumerInfo> consumersByName =
+          Failures.castResponse(responses.get(index), ConsumerResponse.ConsumerList.class).consumers().stream()
+              .collect(Collectors.toMap(ConsumerInfo::name, consumer -> consumer));
+      boolean isUnchanged = true;
+      for (SuspendedInstance.ShardPosition position : positionsByPartition.getOrDefault(indexes.get(index),
+          List.of())) {
+        int shard = position.index() % shardsPerPartition;
+        isUnchanged &= held.resumeShard(shard, position, consumersByName.get(held.formatShardName(shard)));
+      }
+      if (!isUnchanged) {
+        changed.add(held);
+      }
+    }
+    return changed;
   }
 
-  private Shard getShard(int index) {
-    Shard shard = shards.get(index);
+  private PartitionShards.Shard getShard(int index) {
+    PartitionShards.Shard shard = index < 0 || index / shardsPerPartition >= partitions.size() ? null
+        : partitions.get(index / shardsPerPartition).shards.get(index % shardsPerPartition);
     if (shard == null) {
-      throw new IllegalArgumentException("shard " + index + " is not among this instance's shards " + shards.keySet());
+      throw new IllegalArgumentException("shard " + index + " is not among this instance's shards " + listShards());
     }
     return shard;
   }
 
-  private void requireOpen() {
-    if (closed) {
-      throw TidemarkException.of(ErrorCode.CLOSED, "the consumer is closed");
+  private void updateShardsIfDue() {
+    if (System.nanoTime() - updateNanos >= ASSIGNMENT_CHECK_NANOS) {
+      updateShards();
     }
   }
 
   private void updateShards() {
-    requireOpen();
-    ShardMembership.Assignment assignment = membership.claimAssignment();
-    new TreeMap<>(shards).forEach((index, shard) -> {
-      if (assignment.leaseId() != leaseId || !assignment.shards().contains(index)
-          || shard.checkpoints.getRevocation() != null) {
-        removeShard(index);
-      }
-    });
-    leaseId = assignment.leaseId();
-    membership.releaseShardsExcept(assignment.shards());
-    for (int index : assignment.shards()) {
-      if (!shards.containsKey(index)) {
-        closeReader();
-        Response.LogLocation location = partitions.get(index / shardsPerPartition);
-        var open = new ConsumerCommand.OpenConsumer(formatShardName(index), Optional.empty(),
-            hasKeyShards ? firstFilter.withShard(index % shardsPerPartition, shardsPerPartition) : RecordFilter.ALL);
-        ConsumerInfo consumer = client.commitCommand(location, open, ConsumerResponse.ConsumerResult.class).consumer();
-        shards.put(index, new Shard(consumer, new CheckpointWriter(client.async, location, consumer)));
+    updateNanos = System.nanoTime();
+    ShardMembership.Assignment current = membership.claimAssignment();
+    if (current.leaseId() != assignment.leaseId()) {
+      for (PartitionShards held : partitions) {
+        // The outage that ended the lease may have been a restore.
+        if (!held.shards.isEmpty()) {
+          held.history.startVerification();
+        }
+        held.releaseShards(unused -> true);
       }
     }
+    if (!current.equals(assignment)) {
+      assignment = current;
+      assignedByPartition = current.shards().stream().collect(Collectors.groupingBy(index -> index / shardsPerPartition,
+          Collectors.mapping(index -> index % shardsPerPartition, Collectors.toCollection(TreeSet::new))));
+    }
+    Set<Integer> heldShards = new HashSet<>(current.shards());
+    for (int step = 0; step < partitions.size(); step++) {
+      int index = (nextPartition + step) % partitions.size();
+      updatePartition(index);
+      partitions.get(index).streamReleasingShards()
+          .forEach(shard -> heldShards.add(index * shardsPerPartition + shard));
+    }
+    membership.releaseShardsExcept(heldShards);
   }
 
-  private void removeShard(int index) {
-    closeReader();
-    client.await(Objects.requireNonNull(shards.remove(index)).lastCheckpoint.exceptionally(ignored -> 0L));
+  private void updatePartition(int index) {
+    long leaseId = assignment.leaseId();
+    partitions.get(index).updateShards(assignedByPartition.getOrDefault(index, Set.of()),
+        shard -> membership.isAssigned(leaseId, index * shardsPerPartition + shard));
   }
 
-  private Optional<PartitionBatch> pollReader(Duration timeout) {
-    PartitionedReader current = reader == null ? PartitionedReader.open(client, logName, this::openPartition) : reader;
-    reader = current;
-    Optional<PartitionBatch> batch = current.poll(timeout);
-    // The process may have been paused during the poll.
-    if (membership.claimAssignment().leaseId() != leaseId) {
+  /** Returns the partition's received records, if any match. */
+  private Optional<RecordBatch> pollPartition(int index) {
+    PartitionShards held = partitions.get(index);
+    updatePartition(index);
+    Optional<RecordBatch> batch;
+    try {
+      batch = held.poll();
+    } catch (TidemarkException e) {
+      readyPartitions.markReady(index);
+      throw e;
+    }
+    // The process may have been paused since it checked its lease.
+    if (!membership.hasLease(assignment.leaseId())) {
+      updateShards();
       return Optional.empty();
     }
-    shards.forEach((index, shard) -> {
-      if (current.getNextOffset(index / shardsPerPartition) > shard.nextOffset) {
-        shard.nextOffset = current.getNextOffset(index / shardsPerPartition);
-        shard.leaderEpochId = current.getPositionToken(index / shardsPerPartition).getLeaderEpochId();
-      }
-    });
+    if (batch.isEmpty()) {
+      return batch;
+    }
+    held.advanceShards();
+    readyPartitions.markReady(index);
+    if (batch.get().isEmpty()) {
+      hasSkippedRecords = true;
+      held.findReader().ifPresent(LogReader::releaseBatch);
+      return Optional.empty();
+    }
+    partition = index;
+    nextPartition = (index + 1) % partitions.size();
     return batch;
   }
 
-  /** Subscribes from the lowest position of the partition's shards. Each shard skips the records below its own. */
-  private void openPartition(PartitionedReader target, Response.LogLocation location) {
-    int index = Partitions.findIndex(location.name()).orElse(0) - firstPartition;
-    Map<Integer, Shard> held = shards.subMap(index * shardsPerPartition, (index + 1) * shardsPerPartition);
-    if (held.isEmpty()) {
-      return;
+  /**
+   * Returns the records of the first partition from {@link #nextPartition} on that has any. A resumed instance opens
+   * all subscriptions anew, so the order in which their records arrive would starve some partitions.
+   */
+  private Optional<RecordBatch> pollInTurn() {
+    isResumed = false;
+    long startNanos = System.nanoTime();
+    int firstIndex = nextPartition;
+    try {
+      for (int step = 0; step < partitions.size(); step++) {
+        int index = (firstIndex + step) % partitions.size();
+        Optional<RecordBatch> batch = pollPartition(index);
+        while (batch.isEmpty() && partitions.get(index).hasPendingRecords()
+            && System.nanoTime() - startNanos < TURN_TIMEOUT_NANOS) {
+          // If the time runs out, a partition that had only a part of it is the first of the next turn.
+          nextPartition = step == 0 ? (index + 1) % partitions.size() : index;
+          readyPartitions.takePartition(ASSIGNMENT_CHECK_NANOS);
+          updateShardsIfDue();
+          batch = pollPartition(index);
+        }
+        if (batch.isPresent()) {
+          return batch;
+        }
+      }
+      return Optional.empty();
+    } finally {
+      IntStream.range(0, partitions.size()).forEach(readyPartitions::markReady);
     }
-    Shard lowest = Collections.min(held.values(), Comparator.comparingLong(shard -> shard.nextOffset));
-    RecordFilter filter = !hasKeyShards ? lowest.consumer.filter() : lowest.consumer.filter()
-        .withShards(held.keySet().stream().map(shard -> shard % shardsPerPartition).toList(), shardsPerPartition);
-    SubscriptionSpec spec = options.createSpec(location, lowest.nextOffset, client.timeout)
-        .withLeaderEpochId(lowest.leaderEpochId).withFilter(filter);
-    LogReader opened = LogReader.open(client, location, spec, 0, null, target.selectMemory(memory), unused -> {});
-    if (hasKeyShards) {
-      long[] startOffsets = new long[shardsPerPartition];
-      held.forEach((shardIndex, shard) -> startOffsets[shardIndex % shardsPerPartition] = shard.nextOffset);
-      RecordMatcher matcher = new RecordMatcher(filter);
-      opened.addSelector(record -> record.getOffset() >= startOffsets[matcher.computeShard(record)]);
-    }
-    target.addReader(index, opened);
   }
 
-  private void closeReader() {
-    if (reader != null) {
-      reader.close();
-      reader = null;
-    }
-  }
-
-  private ConsumerResponse.StartPoint findStart(String name) {
-    return client.queryLog(partitions.get(0), new Query.FindStart(name), ConsumerResponse.StartPoint.class);
+  private ConsumerResponse.StartPoint findStart(Response.LogLocation location, String name) {
+    return client.queryLog(location, new Query.FindStart(name), ConsumerResponse.StartPoint.class);
   }
 }

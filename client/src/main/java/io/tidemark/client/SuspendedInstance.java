@@ -5,13 +5,16 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 
 /**
  * What {@link ShardedConsumer#suspend} returns, so that any client can continue the instance.
  *
  * @param sequence that of the instance's next lease renewal
+ * @param nextPartition the index of the partition whose turn it is
  */
-record SuspendedInstance(long logId, long instanceId, long sequence, List<ShardPosition> shards) {
+record SuspendedInstance(long logId, long instanceId, long sequence, List<ShardPosition> shards,
+    Map<Integer, ReadHistory.Position> historiesByPartition, int nextPartition) {
   private static final Codec<SuspendedInstance> CODEC = Codec.of(SuspendedInstance.class);
 
   /** The records of shard {@code index} below {@code nextOffset} were returned in the consumer's {@code epoch}. */

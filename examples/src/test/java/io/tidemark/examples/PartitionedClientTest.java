@@ -13,11 +13,14 @@ import io.tidemark.client.PartitionOffset;
 import io.tidemark.client.PartitionTasks;
 import io.tidemark.client.PartitionedReader;
 import io.tidemark.client.PartitionedSession;
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
+import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.Network;
@@ -110,11 +113,7 @@ class PartitionedClientTest {
   void unregistersAConsumerForWhichADeletionWaits() {
     Response.LogLocation first = cluster.admin.createPartitionedLog("deleting", 3, SETTINGS);
     cluster.admin.registerConsumer("deleting:2", ConsumerRegistration.fromFloor("billing"));
-    try (Network network = NettyNetwork.create("deletion", 1);
-        AsyncClient client = new AsyncClient(network, network.getEventLoops().get(0),
-            List.of(first.replicas().get(0).address()), ClientOptions.DEFAULTS, new SplittableRandom())) {
-      client.commitCommand(first, new PolicyCommand.MarkDeleted(), TestCluster.TIMEOUT).join();
-    }
+    commitCommand(first, new PolicyCommand.MarkDeleted());
     assertThatCode(() -> cluster.admin.unregisterConsumer("deleting", "billing")).doesNotThrowAnyException();
   }
 
@@ -151,6 +150,53 @@ class PartitionedClientTest {
         .hasMessageContaining("'uncompacted:1' has a snapshot");
     assertThat(cluster.admin.getSettings("uncompacted").settings().toMap())
         .containsEntry("snapshot-policy", "required");
+  }
+
+  @Test
+  void completesAnInterruptedChangeOfSettingsWithItsPositionToken() {
+    Response.LogLocation first = cluster.admin.createPartitionedLog("interrupted", 2, SETTINGS);
+    TidemarkAdmin conditional = cluster.client.getAdmin(cluster.admin.getPositionToken("interrupted"));
+    Map<String, String> changes = Map.of("max-record-bytes", "10");
+    commitCommand(first, new PolicyCommand.UpdateSettings(changes));
+
+    assertThatThrownBy(() -> conditional.updateSettings("interrupted", Map.of("max-record-bytes", "20")))
+        .hasMessageContaining("updated after the position token");
+    conditional.updateSettings("interrupted", changes);
+
+    assertThat(cluster.admin.getSettings("interrupted:1").settings().maxRecordBytes()).isEqualTo(10);
+  }
+
+  @Test
+  void removalChangesNoPartitionUnlessItsPositionTokenIsCurrent() {
+    cluster.admin.createPartitionedLog("removed", 2, SETTINGS);
+    cluster.admin.registerConsumer("removed", ConsumerRegistration.fromFloor("billing"));
+    PositionToken staleToken = cluster.admin.getPositionToken("removed", "billing");
+    cluster.client.openConsumer("removed:0", "billing").close();
+    assertThatThrownBy(() -> cluster.client.getAdmin(staleToken).unregisterConsumer("removed", "billing"))
+        .hasMessageContaining("was opened");
+    assertThat(cluster.admin.listConsumers("removed:1")).hasSize(1);
+
+    cluster.client.getAdmin(cluster.admin.getPositionToken("removed", "billing")).unregisterConsumer("removed",
+        "billing");
+
+    assertThat(List.of("removed:0", "removed:1")).allMatch(name -> cluster.admin.listConsumers(name).isEmpty());
+  }
+
+  @Test
+  void refusesMoreShardsThanInstancesCanShare() {
+    cluster.admin.createPartitionedLog("oversharded", 17, Map.of("max-bytes", "2MiB"));
+
+    assertThatThrownBy(() -> cluster.admin.registerConsumer("oversharded",
+        ConsumerRegistration.fromFloor("billing").withShardCount(1024))).hasMessageContaining("use at most 963");
+    cluster.admin.deleteLog("oversharded");
+  }
+
+  private static void commitCommand(Response.LogLocation partition, Command command) {
+    try (Network network = NettyNetwork.create("partition", 1);
+        AsyncClient client = new AsyncClient(network, network.getEventLoops().get(0),
+            List.of(partition.replicas().get(0).address()), ClientOptions.DEFAULTS, new SplittableRandom())) {
+      client.commitCommand(partition, command, TestCluster.TIMEOUT).join();
+    }
   }
 
   @Test

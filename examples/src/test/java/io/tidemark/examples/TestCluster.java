@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import io.tidemark.bench.cluster.ClusterOptions;
+import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.bench.fault.TemporaryCluster;
 import io.tidemark.client.AppendSession;
@@ -75,6 +76,32 @@ final class TestCluster implements AutoCloseable {
   void killNodes() throws IOException {
     for (LocalNode node : cluster.getCluster().getNodes()) {
       node.kill();
+    }
+  }
+
+  /** Copies the data directories while all nodes are stopped. */
+  void backUpDisks(Path backupDirectory) throws IOException {
+    killNodes();
+    for (LocalNode node : cluster.getCluster().getNodes()) {
+      DirectoryTrees.copy(node.loadConfig().dataDirectory(), backupDirectory.resolve(node.getName()));
+    }
+    startNodes();
+  }
+
+  /** Replaces the data directories with those of {@link #backUpDisks}, in an outage of at least {@code duration}. */
+  void restoreDisks(Path backupDirectory, Duration duration) throws IOException, InterruptedException {
+    killNodes();
+    for (LocalNode node : cluster.getCluster().getNodes()) {
+      DirectoryTrees.delete(node.loadConfig().dataDirectory());
+      DirectoryTrees.copy(backupDirectory.resolve(node.getName()), node.loadConfig().dataDirectory());
+    }
+    Thread.sleep(duration.toMillis());
+    startNodes();
+  }
+
+  private void startNodes() throws IOException {
+    for (LocalNode node : cluster.getCluster().getNodes()) {
+      node.start(TIMEOUT);
     }
   }
 

@@ -25,11 +25,16 @@ class FiltersAndShardsTest {
 
   /** Polls as docs/reference/http.md describes. */
   private final class Instance {
+    final String path;
     String state = "";
     List<Integer> shards = List.of();
 
+    Instance(String path) {
+      this.path = path;
+    }
+
     List<Long> pollOffsets(String fields) {
-      List<JsonNode> lines = api.send("POST", logPath + "/consumers/indexer/join",
+      List<JsonNode> lines = api.send("POST", path + "/consumers/indexer/join",
           "{'instance':'" + state + "'" + fields + "}").assertSuccess().getLines();
       state = lines.getLast().get("instance").asString();
       shards = lines.getLast().get("shards").valueStream().map(JsonNode::asInt).toList();
@@ -91,8 +96,8 @@ class FiltersAndShardsTest {
   void sharesShardsBetweenInstancesAndRepeatsALostResponse() {
     api.send("POST", logPath + "/consumers", "{'name':'indexer','from':0,'shards':4}").assertSuccess();
     api.send("POST", logPath + "/consumers/indexer/join", "{'instance':'x'}").assertFailure(400, "INVALID_ARGUMENT");
-    Instance first = new Instance();
-    Instance second = new Instance();
+    Instance first = new Instance(logPath);
+    Instance second = new Instance(logPath);
     waitUntil(() -> first.pollOffsets("").isEmpty() && second.pollOffsets("").isEmpty() && first.shards.size() == 2
         && second.shards.size() == 2);
     assertThat(first.shards).doesNotContainAnyElementsOf(second.shards);
@@ -111,6 +116,39 @@ class FiltersAndShardsTest {
     });
 
     assertThat(offsets).containsExactlyInAnyOrderElementsOf(LongStream.range(0, RECORD_COUNT).boxed().toList());
+  }
+
+  @Test
+  void storesNoRecordOfABodyWithAnOversizedOneInAnyPartition() {
+    api.send("POST", "logs", "{'log':'limited','partitions':4,'settings':{'max-bytes':'2MiB','max-record-bytes':'9'}}")
+        .assertSuccess();
+
+    api.send("POST", "logs/limited/records", "[{'key':'a'},{'key':'b','value':'oversized'},{'key':'c'},{'key':'d'}]")
+        .assertFailure(413, "RECORD_TOO_LARGE");
+
+    assertThat(api.get("logs/limited/records").assertSuccess().getLines()).isEmpty();
+  }
+
+  @Test
+  @Tag("long")
+  void givesEachPartitionItsTurnAndAcceptsTheStateOfManyShards() {
+    int partitionCount = 4;
+    api.send("POST", "logs", "{'log':'joined','partitions':4,'settings':{'max-bytes':'16MiB'}}").assertSuccess();
+    api.send("POST", "logs/joined/consumers", "{'name':'indexer','from':0,'shards':512}").assertSuccess();
+    Instance instance = new Instance("logs/joined");
+    waitUntil(() -> instance.pollOffsets("").isEmpty() && instance.shards.size() == partitionCount * 512);
+    assertThat(instance.state).hasSizeGreaterThan(64 << 10);
+    IntStream.range(0, partitionCount).forEach(partition -> api
+        .send("POST", "logs/joined/records?partition=" + partition, "[{'key':'a'},{'key':'a'},{'key':'a'}]")
+        .assertSuccess());
+
+    List<Long> offsets = new ArrayList<>();
+    waitUntil(() -> {
+      offsets.addAll(instance.pollOffsets(",'limit':1"));
+      return offsets.size() == 2 * partitionCount;
+    });
+
+    assertThat(offsets).containsExactly(0L, 0L, 0L, 0L, 1L, 1L, 1L, 1L);
   }
 
   private void appendRecords() {

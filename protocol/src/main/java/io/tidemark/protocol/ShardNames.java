@@ -4,6 +4,9 @@ import java.util.regex.Pattern;
 
 /** Each shard of a consumer is a consumer with the name {@code NAME:INDEX}, which no other consumer can have. */
 public final class ShardNames {
+  /** The most shards, over all partitions, that the instances of one consumer divide. */
+  public static final int MAX_JOINED_COUNT = 16_384;
+
   private static final Pattern SUFFIX = Pattern.compile(":(0|[1-9]\\d{0,3})\\z");
 
   private ShardNames() {}

@@ -11,10 +11,12 @@ import io.tidemark.cli.command.PositionOptions;
 import io.tidemark.cli.command.RepeatedPerPartition;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -125,6 +127,11 @@ public final class ConsumerCommands {
       + "restore. Stop the consumer's readers with assign first.")
   static final class Resume extends ConsumerCommand implements RepeatedPerPartition {
     @Override
+    public boolean changesLog() {
+      return true;
+    }
+
+    @Override
     protected void run(TidemarkClient client) {
       ConsumerInfo consumer = client.getAdmin().resumeConsumer(logName, consumerName);
       getOutput().printResult(convertConsumer(consumer), "Consumer " + consumerName
@@ -143,6 +150,16 @@ public final class ConsumerCommands {
 
     @Mixin
     private PositionOptions position = new PositionOptions();
+
+    @Override
+    public boolean changesLog() {
+      return !dryRun;
+    }
+
+    @Override
+    public Optional<PositionToken> findToken() {
+      return position.findToken();
+    }
 
     @Override
     protected void run(TidemarkClient client) {

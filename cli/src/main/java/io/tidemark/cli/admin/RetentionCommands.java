@@ -11,6 +11,7 @@ import io.tidemark.cli.command.LogCommand;
 import io.tidemark.cli.command.PositionOptions;
 import io.tidemark.cli.command.RepeatedPerPartition;
 import io.tidemark.cli.command.Table;
+import io.tidemark.client.PositionToken;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
@@ -43,6 +44,16 @@ public final class RetentionCommands {
 
     @Mixin
     private PositionOptions position = new PositionOptions();
+
+    @Override
+    public boolean changesLog() {
+      return true;
+    }
+
+    @Override
+    public Optional<PositionToken> findToken() {
+      return position.findToken();
+    }
 
     @Override
     protected void run(TidemarkClient client) {

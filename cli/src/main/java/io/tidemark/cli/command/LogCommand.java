@@ -18,11 +18,17 @@ public abstract class LogCommand extends ClientCommand {
   @Override
   protected final void runOnSelection(TidemarkClient client) throws IOException, InterruptedException {
     logName = partitionOption.qualifyName(logName);
-    if (this instanceof RepeatedPerPartition) {
-      PartitionOption.runForEachPartition(client, getOutput(), logName, name -> {
+    if (this instanceof RepeatedPerPartition repeated) {
+      PartitionOption.PartitionAction action = name -> {
         logName = name;
         run(client);
-      });
+      };
+      int partitionCount = repeated.changesLog() ? client.getAdmin().getPartitionCount(logName) : 0;
+      if (partitionCount > 0) {
+        PartitionChange.changePartitions(getOutput(), logName, partitionCount, repeated.findToken(), action);
+      } else {
+        PartitionOption.runForEachPartition(client, getOutput(), logName, action);
+      }
     } else {
       run(client);
     }

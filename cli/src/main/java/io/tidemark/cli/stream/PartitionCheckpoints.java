@@ -12,25 +12,13 @@ final class PartitionCheckpoints {
   private record Checkpoint(long offset, CompletableFuture<Long> result) {}
 
   private final PartitionedReader reader;
-  private final Map<Integer, Long> requestedOffsets = new HashMap<>();
   private final Map<Integer, Checkpoint> pendingByPartition = new HashMap<>();
 
   PartitionCheckpoints(PartitionedReader reader) {
     this.reader = reader;
-    reader.listPartitions().forEach(partition -> requestedOffsets.put(partition, reader.getNextOffset(partition)));
-  }
-
-  /** Covers what a filter has skipped. All polled records must have been delivered. */
-  void checkpointSkippedRecords() {
-    requestedOffsets.forEach((partition, offset) -> {
-      if (reader.getNextOffset(partition) > offset) {
-        startCheckpoint(partition, reader.getNextOffset(partition));
-      }
-    });
   }
 
   void startCheckpoint(int partition, long offset) {
-    requestedOffsets.put(partition, offset);
     pendingByPartition.put(partition, new Checkpoint(offset, reader.checkpointAsync(partition, offset)));
   }
 

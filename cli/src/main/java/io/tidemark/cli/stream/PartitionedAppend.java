@@ -5,16 +5,21 @@ import io.tidemark.api.RecordJson;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Output;
 import io.tidemark.client.AppendException;
+import io.tidemark.client.NewRecord;
 import io.tidemark.client.PartitionOffset;
 import io.tidemark.client.PartitionedSession;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.record.RecordBatchBuilder;
 import java.io.FileDescriptor;
 import java.io.FileInputStream;
+import java.util.List;
 import java.util.OptionalInt;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 
 /** {@code tidemark append} to the partitions that the keys select. Results are printed in the order of the lines. */
 final class PartitionedAppend {
@@ -24,8 +29,10 @@ final class PartitionedAppend {
   private final Output output;
   private final LineFormat lineFormat;
   private final int maxRecordBytes;
-  private final BlockingQueue<CompletableFuture<PartitionOffset>> results =
-      new ArrayBlockingQueue<>(MAX_UNPRINTED_LINES);
+  private final BlockingQueue<CompletableFuture<PartitionOffset>> results = new LinkedBlockingQueue<>();
+  private final Semaphore resultPermits = new Semaphore(MAX_UNPRINTED_LINES);
+  /** Set after a failure. No line is submitted from then on, so {@link #results} has all that may be stored. */
+  private boolean isStopped;
 
   PartitionedAppend(Output output, LineFormat lineFormat, int maxRecordBytes) {
     this.output = output;
@@ -42,8 +49,9 @@ final class PartitionedAppend {
       }
       output.flush();
     } catch (CompletionException e) {
-      output.printNotice("tidemark: lines after line " + lineNumber + " may be stored in other partitions");
-      throw e.getCause() instanceof AppendException failure ? OperationFailure.fromFailedLine(failure, lineNumber) : e;
+      throw e.getCause() instanceof AppendException failure
+          ? OperationFailure.fromFailedLine(failure, lineNumber, stopSubmitting())
+          : e;
     } catch (Output.ClosedPipeException _) {
       throw new CommandFailure("IO_ERROR",
           "standard output was closed, so lines after line " + lineNumber + " may not have been appended");
@@ -55,13 +63,20 @@ final class PartitionedAppend {
         new LineReader(new FileInputStream(FileDescriptor.in).getChannel(), lineFormat.getMaxLineBytes(maxRecordBytes));
     try {
       for (byte[] line = reader.readLine(); line != null; line = reader.readLine()) {
-        addResult(session.append(lineFormat.parseLine(line)));
+        NewRecord record = lineFormat.parseLine(line);
+        // Its partition would refuse it only after others have taken later lines.
+        if (RecordBatchBuilder.computeContentBytes(record.key(), record.value(), record.headers()) > maxRecordBytes) {
+          throw createTooLarge();
+        }
+        resultPermits.acquire();
+        if (!submitRecord(session, record)) {
+          return;
+        }
       }
-      addResult(CompletableFuture.completedFuture(END_OF_INPUT));
+      results.add(CompletableFuture.completedFuture(END_OF_INPUT));
     } catch (Throwable error) {
-      addResult(CompletableFuture.failedFuture(switch (error) {
-        case LineReader.LineTooLongException _ -> new AppendException(ErrorCode.RECORD_TOO_LARGE,
-            "the record was not stored: it exceeds max-record-bytes=" + maxRecordBytes);
+      results.add(CompletableFuture.failedFuture(switch (error) {
+        case LineReader.LineTooLongException _ -> createTooLarge();
         case IllegalArgumentException _ -> new AppendException(ErrorCode.INVALID_ARGUMENT,
             "the record was not stored: " + error.getMessage());
         default -> error;
@@ -69,12 +84,20 @@ final class PartitionedAppend {
     }
   }
 
-  private void addResult(CompletableFuture<PartitionOffset> result) {
-    try {
-      results.put(result);
-    } catch (InterruptedException e) {
-      throw new IllegalStateException("the input thread was interrupted", e);
-    }
+  private AppendException createTooLarge() {
+    return new AppendException(ErrorCode.RECORD_TOO_LARGE,
+        "the record was not stored: it exceeds max-record-bytes=" + maxRecordBytes);
+  }
+
+  private synchronized boolean submitRecord(PartitionedSession session, NewRecord record) {
+    return !isStopped && results.add(session.append(record));
+  }
+
+  /** Returns the results of the submitted lines that are not printed. */
+  private synchronized List<CompletableFuture<PartitionOffset>> stopSubmitting() {
+    isStopped = true;
+    return results.stream()
+        .filter(result -> result.state() != Future.State.SUCCESS || !result.resultNow().equals(END_OF_INPUT)).toList();
   }
 
   /** Returns false at the end of the input. */
@@ -84,6 +107,7 @@ final class PartitionedAppend {
       output.flush();
     }
     PartitionOffset position = results.take().join();
+    resultPermits.release();
     if (position.equals(END_OF_INPUT)) {
       return false;
     }

@@ -189,13 +189,12 @@ public final class ReadCommand extends LogCommand {
         if (delivery == null) {
           getOutput().flush();
         } else {
-          delivery.deliverOutput();
+          if (!batch.records().isEmpty()) {
+            delivery.deliverOutput();
+          }
           checkpoints.startCheckpoint(batch.partition(),
               remainingCount > 0 ? batch.records().nextOffset() : printedOffset);
         }
-      }
-      if (delivery != null && remainingCount > 0 && (batch == null || reader.isAtEnd() || follow)) {
-        checkpoints.checkpointSkippedRecords();
       }
       checkpoints.repeatFailedCheckpoints();
     }

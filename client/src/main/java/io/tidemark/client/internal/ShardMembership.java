@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -24,7 +25,10 @@ public final class ShardMembership {
   /** An instance that has not asked for its assignment for this long is blocked, and lets its lease expire. */
   private static final long MAX_IDLE_NANOS = TimeUnit.MINUTES.toNanos(5);
 
-  /** {@code leaseId} changes when a lease has expired, so that others may have held the shards meanwhile. */
+  /**
+   * @param leaseId changes when a lease has expired, so that others may have held the shards meanwhile
+   * @param shards ascending
+   */
   public record Assignment(long leaseId, List<Integer> shards) {}
 
   /** An instance, and the sequence of its next renewal. */
@@ -64,6 +68,7 @@ public final class ShardMembership {
     instanceId = member.instanceId();
     sequence = member.sequence();
     heldShards.addAll(shards);
+    leaseStartNanos = client.getEventLoop().getNanoTime();
     client.getEventLoop().schedule(Limits.SHARD_LEASE.toNanos(), () -> firstAssignment.completeExceptionally(
         TidemarkException.of(ErrorCode.NO_QUORUM, "no leader has renewed the instance's lease; repeat the request")));
     join();
@@ -91,6 +96,17 @@ public final class ShardMembership {
     return assignment;
   }
 
+  /** Returns whether the lease with {@code leaseId} has not expired. */
+  public synchronized boolean hasLease(long leaseId) {
+    expireLease();
+    return assignment.leaseId() == leaseId;
+  }
+
+  /** Returns whether this instance runs, and has {@code shard} under the lease with {@code leaseId}. */
+  public synchronized boolean isAssigned(long leaseId, int shard) {
+    return !hasLeft && !isSuspended && hasLease(leaseId) && Collections.binarySearch(assignment.shards(), shard) >= 0;
+  }
+
   public synchronized void releaseShardsExcept(Collection<Integer> shards) {
     heldShards.retainAll(shards);
   }
@@ -102,9 +118,11 @@ public final class ShardMembership {
   }
 
   private void expireLease() {
-    if (!assignment.shards().isEmpty()
+    if (!(assignment.shards().isEmpty() && heldShards.isEmpty())
         && client.getEventLoop().getNanoTime() - leaseStartNanos > Limits.SHARD_LEASE.toNanos()) {
       assignment = new Assignment(assignment.leaseId() + 1, List.of());
+      // A leader would take a report of these for a lease, and give them to this instance or take them from another.
+      heldShards.clear();
     }
   }
 
@@ -115,6 +133,7 @@ public final class ShardMembership {
     if (hasLeft || isSuspended) {
       return;
     }
+    expireLease();
     if (sendNanos - lastUseNanos > MAX_IDLE_NANOS) {
       handleResponse(Response.DONE, sendNanos);
     } else {

@@ -32,6 +32,7 @@ public final class Leader {
   private final List<Long> unanimousNonces;
   private final long termStartIndex;
   private final long termStartOffset;
+  private final long termStartNanos;
 
   private long nextAnnouncementNanos;
   /** Set once a membership in which this node is no voter is committed. */
@@ -53,6 +54,7 @@ public final class Leader {
     unanimousNonces = tally.getUnanimousNonces();
     termStartIndex = activationEntries.appendTermStart(tally);
     termStartOffset = log.getTail().getEndOffset();
+    termStartNanos = context.host().getNanoTime();
   }
 
   /** Returns whether the state includes every entry of earlier terms. */
@@ -63,6 +65,11 @@ public final class Leader {
   /** Returns the offset of the first record of this term. */
   public long getTermStartOffset() {
     return termStartOffset;
+  }
+
+  /** Returns when this replica became the leader, by the host's clock, which runs while the replica sleeps. */
+  public long getTermStartNanos() {
+    return termStartNanos;
   }
 
   /** Returns whether memory and the state of a handover allow more entries. */

@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.Optional;
 
 /** The leader's checks of the byte budget before it adds an entry to the log. */
@@ -50,6 +51,20 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "log '" + data.getLogName() + "' cannot apply this command until it has format 4"));
     }
+    if (command instanceof ConsumerCommand.RewindConsumer rewind && data.formatVersion < FormatVersion.V4
+        && new ShardCommands(data).hasLaggingShard(rewind)) {
+      return Optional.of(Failure.of(ErrorCode.UNSUPPORTED_VERSION, "a shard of consumer '" + rewind.name()
+          + "' is below offset " + rewind.offset() + ", and cannot be fenced until every node is upgraded; rewind to "
+          + "the lowest checkpoint of the shards"));
+    }
+    Optional<Failure> reservedKind = switch (command) {
+      case SnapshotCommand.BeginSnapshot begin -> checkFilteredKind(begin.kind());
+      case SnapshotCommand.PublishExternalSnapshot publish -> checkFilteredKind(publish.kind());
+      default -> Optional.empty();
+    };
+    if (reservedKind.isPresent()) {
+      return reservedKind;
+    }
     long pinnedBytes = data.getUsedBytes(segments, data.getPinnedOffset(), endBytePosition);
     if (command instanceof SnapshotCommand.BeginSnapshot begin) {
       return new SnapshotQuota(data, segments, endBytePosition).checkUpload(begin);
@@ -77,6 +92,18 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     return isBeyondBudget && command instanceof ConsumerCommand.Checkpoint checkpoint
         ? checkCheckpointDistance(checkpoint)
         : Optional.empty();
+  }
+
+  /** A snapshot of such a kind permits no cut, which only a filtered consumer expects. */
+  private Optional<Failure> checkFilteredKind(String kind) {
+    return !SnapshotCatalog.hasFilterSuffix(kind) || data.hasPositionPolicy()
+        || data.consumers.values().stream().map(ConsumerRecord::filter)
+            .anyMatch(filter -> SnapshotCatalog.hasFilterSuffix(filter.qualifySnapshotKind(SnapshotInfo.DEFAULT_KIND))
+                && filter.qualifySnapshotKind(kind).equals(kind))
+                    ? Optional.empty()
+                    : Optional.of(Failure.of(ErrorCode.INVALID_ARGUMENT, "snapshot kind '" + kind + "' ends in a dot "
+                        + "and 16 hexadecimal digits, which stand for the filter of a consumer, but log '"
+                        + data.getLogName() + "' has no such consumer; separate the digits with a dash"));
   }
 
   private boolean changesOnlyMetadata(Command command) {

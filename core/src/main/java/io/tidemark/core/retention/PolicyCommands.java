@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,7 +50,12 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
 
   Response inheritPolicy(LeaderCommand.InheritPolicy command) {
     if (data.budget.settings().equals(command.previousSettings())) {
-      updateSettings(new PolicyCommand.UpdateSettings(command.policy().settings().toMap()));
+      Map<String, String> changes = new LinkedHashMap<>(command.policy().settings().toMap());
+      // The archive can change only after a cut, which a refusal here would prevent.
+      if (data.formatVersion >= FormatVersion.V4 && data.getLocalFloorOffset() > data.floorOffset) {
+        changes.put("archive-uri", data.budget.settings().archiveUri());
+      }
+      updateSettings(new PolicyCommand.UpdateSettings(changes));
     }
     data.declarations.replaceDeclarations(command.policy().declarations());
     return Response.DONE;

@@ -1,15 +1,40 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.MissingRange;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Builds the failures that tell a reader what it missed and which snapshot replaces it. */
 final class ReadFailures {
   private ReadFailures() {}
+
+  /** See {@link RetentionState#checkRead}. */
+  static Optional<Failure> checkRead(RetentionData data, long offset, String consumerName) {
+    ConsumerRecord consumer = consumerName.isEmpty() ? null
+        : Optional.ofNullable(data.consumers.get(consumerName))
+            .or(() -> ShardSet.findEvictedShard(data, consumerName, offset)).orElse(null);
+    if (consumer != null && !consumer.isRegistered()) {
+      return Optional.of(createEvicted(data, consumer));
+    }
+    return offset >= 0 && offset < data.floorOffset
+        ? Optional.of(createBelowFloor(data, offset, consumer == null ? "" : consumer.snapshotKind()))
+        : Optional.empty();
+  }
+
+  /** Returns the evicted consumers and shards, and the consumers whose shards are all evicted. */
+  static List<String> listEvictedNames(RetentionData data) {
+    List<String> names = data.consumers.values().stream().filter(consumer -> !consumer.isRegistered())
+        .map(ConsumerRecord::name).toList();
+    return Stream.concat(names.stream(), names.stream().filter(ShardNames::isShard).map(ShardNames::getConsumerName)
+        .distinct().filter(name -> ShardSet.findEvictedShard(data, name, data.floorOffset).isPresent())).toList();
+  }
 
   static Failure createBelowFloor(RetentionData data, long offset, String snapshotKind) {
     MissingRange range = createRange(data, offset, snapshotKind, 0);
@@ -35,6 +60,13 @@ final class ReadFailures {
 
   private static MissingRange createRange(RetentionData data, long fromOffset, String kind, long decisionId) {
     Optional<SnapshotInfo> snapshot = data.snapshots.findRestorable(kind);
+    if (snapshot.isEmpty() && data.formatVersion >= FormatVersion.V4) {
+      // Only the snapshots of all shards together cover the floor, so this one suits no reader of all keys.
+      Optional<SnapshotInfo> shardSnapshot = data.snapshots.findNewestOfAllKeys();
+      if (shardSnapshot.isPresent()) {
+        return new MissingRange(fromOffset, data.floorOffset, shardSnapshot, false, decisionId);
+      }
+    }
     boolean kindMatches = kind.isEmpty() || snapshot.filter(found -> found.kind().equals(kind)).isPresent();
     return new MissingRange(fromOffset, data.floorOffset, snapshot, kindMatches, decisionId);
   }
@@ -43,6 +75,9 @@ final class ReadFailures {
     return range.snapshot().map(snapshot -> {
       String name = "snapshot " + snapshot.snapshotId() + " (" + snapshot.form().name().toLowerCase(Locale.ROOT)
           + ", kind '" + snapshot.kind() + "', offset " + snapshot.offset() + ")";
+      if (kind.isEmpty() && !range.kindMatches()) {
+        return "start from " + name + ", which covers one shard, and those of the other shards in 'snapshot list'";
+      }
       return range.kindMatches()
           ? "start from " + name
           : "publish a snapshot of kind '" + kind + "': none covers the floor, and " + name + " has another kind";

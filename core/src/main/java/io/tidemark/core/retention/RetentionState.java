@@ -329,22 +329,12 @@ public final class RetentionState {
    * @param consumerName the consumer on whose behalf it reads, or empty
    */
   public Optional<Failure> checkRead(long offset, String consumerName) {
-    if (data.deleted) {
-      return Optional.of(createDeletedFailure());
-    }
-    ConsumerRecord consumer = consumerName.isEmpty() ? null : data.consumers.get(consumerName);
-    if (consumer != null && !consumer.isRegistered()) {
-      return Optional.of(ReadFailures.createEvicted(data, consumer));
-    }
-    return offset >= 0 && offset < data.floorOffset
-        ? Optional.of(ReadFailures.createBelowFloor(data, offset, consumer == null ? "" : consumer.snapshotKind()))
-        : Optional.empty();
+    return data.deleted ? Optional.of(createDeletedFailure()) : ReadFailures.checkRead(data, offset, consumerName);
   }
 
   /** Returns the consumers that {@link #checkRead} refuses at any offset. */
   public List<String> listEvictedConsumerNames() {
-    return data.consumers.values().stream().filter(consumer -> !consumer.isRegistered()).map(ConsumerRecord::name)
-        .toList();
+    return ReadFailures.listEvictedNames(data);
   }
 
   /**

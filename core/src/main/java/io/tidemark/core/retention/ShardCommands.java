@@ -1,6 +1,7 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Command;
@@ -30,12 +31,29 @@ record ShardCommands(RetentionData data) {
           expandToShards(command, name, _ -> true, ConsumerCommand.UnregisterConsumer::new);
       case ConsumerCommand.EvictConsumer evict -> expandToShards(command, evict.name(), ConsumerRecord::isRegistered,
           name -> new ConsumerCommand.EvictConsumer(name, evict.reason()));
-      case ConsumerCommand.RewindConsumer rewind when rewind.kafkaCommit().isEmpty() ->
-          expandToShards(command, rewind.name(),
-              shard -> shard.isRegistered() && shard.getCheckpointOffset() >= rewind.offset(),
-              name -> new ConsumerCommand.RewindConsumer(name, rewind.offset()));
+      case ConsumerCommand.RewindConsumer rewind when rewind.kafkaCommit().isEmpty() -> expandRewind(rewind);
       default -> List.of(command);
     };
+  }
+
+  /** Returns whether {@code command} rewinds some shards, and others are below its offset. */
+  boolean hasLaggingShard(ConsumerCommand.RewindConsumer command) {
+    long offset = data.resolveOffset(command.offset());
+    return listShards(command.name()).stream().filter(ConsumerRecord::isRegistered)
+        .map(shard -> shard.getCheckpointOffset() < offset).distinct().count() == 2;
+  }
+
+  /** A shard below the offset keeps its checkpoint, but is fenced too: its instance may have read beyond the offset. */
+  private List<Command> expandRewind(ConsumerCommand.RewindConsumer command) {
+    if (data.formatVersion < FormatVersion.V4 || !hasLaggingShard(command)) {
+      return expandToShards(command, command.name(),
+          shard -> shard.isRegistered() && shard.getCheckpointOffset() >= command.offset(),
+          name -> new ConsumerCommand.RewindConsumer(name, command.offset()));
+    }
+    return listShards(command.name()).stream().filter(ConsumerRecord::isRegistered)
+        .<Command>map(shard -> new ConsumerCommand.RewindConsumer(shard.name(),
+            Math.min(shard.getCheckpointOffset(), command.offset())))
+        .toList();
   }
 
   private List<Command> expandToShards(Command command, String name, Predicate<ConsumerRecord> isAffected,

@@ -20,6 +20,22 @@ record ShardSet(String name, List<ConsumerRecord> shards) {
     return Optional.ofNullable(data.consumers.get(name)).or(() -> findShards(data, name).createSummary());
   }
 
+  /**
+   * Returns the evicted shard that explains why the consumer {@code name} may not read at {@code offset}: all its
+   * shards are evicted, or the offset is below the floor.
+   */
+  static Optional<ConsumerRecord> findEvictedShard(RetentionData data, String name, long offset) {
+    boolean isBelowFloor = offset >= 0 && offset < data.floorOffset;
+    ConsumerRecord first = data.consumers.get(ShardNames.formatName(name, 0));
+    if (first == null || first.isRegistered() && !isBelowFloor) {
+      return Optional.empty();
+    }
+    List<ConsumerRecord> shards = findShards(data, name).shards();
+    return shards.stream().filter(shard -> !shard.isRegistered())
+        .min(Comparator.comparingLong(ConsumerRecord::getCheckpointOffset))
+        .filter(_ -> isBelowFloor || shards.stream().noneMatch(ConsumerRecord::isRegistered));
+  }
+
   /** Returns the shards as one consumer: it is registered while any shard is, at the lowest of their checkpoints. */
   Optional<ConsumerRecord> createSummary() {
     return shards.stream().min(Comparator.comparing((ConsumerRecord shard) -> !shard.isRegistered())

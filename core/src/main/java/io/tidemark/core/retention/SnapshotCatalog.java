@@ -79,7 +79,7 @@ public final class SnapshotCatalog {
   Optional<SnapshotInfo> findNewestOfAllKeys() {
     Map<String, Set<String>> indexesByFamily = new HashMap<>();
     for (SnapshotInfo snapshot : snapshots.reversed()) {
-      if (FILTERED_KIND.matcher(snapshot.kind()).matches()) {
+      if (hasFilterSuffix(snapshot.kind())) {
         continue;
       }
       Matcher shard = SHARD_KIND.matcher(snapshot.kind());
@@ -114,7 +114,11 @@ public final class SnapshotCatalog {
   }
 
   private static boolean coversAllRecords(SnapshotInfo snapshot) {
-    return !SHARD_KIND.matcher(snapshot.kind()).matches() && !FILTERED_KIND.matcher(snapshot.kind()).matches();
+    return !SHARD_KIND.matcher(snapshot.kind()).matches() && !hasFilterSuffix(snapshot.kind());
+  }
+
+  static boolean hasFilterSuffix(String kind) {
+    return FILTERED_KIND.matcher(kind).matches();
   }
 
   boolean hasSnapshotAt(long offset) {

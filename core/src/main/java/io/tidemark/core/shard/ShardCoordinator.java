@@ -3,6 +3,7 @@ package io.tidemark.core.shard;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -19,10 +20,10 @@ import java.util.stream.IntStream;
  * it from the renewals. A shard is assigned only once its last holder has released it, or that one's lease has expired.
  */
 public final class ShardCoordinator {
-  /** How long a new group assigns no free shard, so that every holder has reported. */
+  /** How long a new group assigns no free shard, so that instances which start together divide them first. */
   private static final long DISCOVERY_NANOS = Limits.SHARD_LEASE.toNanos() / 3;
   private static final int MAX_INSTANCE_COUNT = 4096;
-  private static final int MAX_SHARD_COUNT = 16_384;
+  private static final int MAX_SHARD_COUNT = ShardNames.MAX_JOINED_COUNT;
 
   private static final class Instance {
     long sequence = -1;
@@ -32,7 +33,8 @@ public final class ShardCoordinator {
     final BitSet shards = new BitSet();
   }
 
-  private record Group(long creationNanos, Map<Long, Instance> instances) {}
+  /** {@code reportedShards} are those whose holder under the previous leader has reported to this one. */
+  private record Group(long creationNanos, Map<Long, Instance> instances, BitSet reportedShards) {}
 
   /** An instance of an earlier registration, which cannot open any shard, must not be counted. */
   private record GroupKey(String consumerName, int shardCount) {}
@@ -40,8 +42,11 @@ public final class ShardCoordinator {
   private final Map<GroupKey, Group> groups = new HashMap<>();
   private long term;
 
-  /** Answers an instance, as the leader of {@code leaderTerm}. */
-  public Response renewShards(LogRequest.RenewShards request, long leaderTerm, long nowNanos) {
+  /**
+   * Answers an instance, as the leader of {@code leaderTerm} since {@code termStartNanos}. A majority must have
+   * confirmed that since the request arrived, so that the lease ends within its duration from the next election.
+   */
+  public Response renewShards(LogRequest.RenewShards request, long leaderTerm, long termStartNanos, long nowNanos) {
     int shardCount = request.shardCount();
     if (shardCount < 0 || shardCount > MAX_SHARD_COUNT || !Names.isValidName(request.consumerName())
         || request.heldShards().stream().anyMatch(shard -> shard < 0 || shard >= shardCount)) {
@@ -50,7 +55,7 @@ public final class ShardCoordinator {
     }
     removeExpiredInstances(leaderTerm, nowNanos);
     Group group = groups.computeIfAbsent(new GroupKey(request.consumerName(), shardCount),
-        _ -> new Group(nowNanos, new LinkedHashMap<>()));
+        _ -> new Group(nowNanos, new LinkedHashMap<>(), new BitSet()));
     if (!group.instances().containsKey(request.instanceId())
         && groups.values().stream().mapToInt(other -> other.instances().size()).sum() >= MAX_INSTANCE_COUNT) {
       return Failure.of(ErrorCode.LIMIT_EXCEEDED, "the log's consumers have " + MAX_INSTANCE_COUNT + " instances");
@@ -64,8 +69,12 @@ public final class ShardCoordinator {
     instance.hasLeft = request.isLeaving();
     instance.shards.clear();
     request.heldShards().forEach(instance.shards::set);
+    group.reportedShards().or(instance.shards);
+    boolean mayHaveEarlierLeases = leaderTerm > 1 && nowNanos - termStartNanos <= Limits.SHARD_LEASE.toNanos();
+    IntStream freeShards = mayHaveEarlierLeases ? group.reportedShards().stream() : IntStream.range(0, shardCount);
     List<Integer> assigned = instance.hasLeft ? List.of()
-        : selectShards(group, instance, shardCount, nowNanos - group.creationNanos() >= DISCOVERY_NANOS);
+        : selectShards(group, instance, shardCount,
+            nowNanos - group.creationNanos() >= DISCOVERY_NANOS ? freeShards : IntStream.empty());
     assigned.forEach(instance.shards::set);
     return new ConsumerResponse.ShardAssignment(assigned);
   }
@@ -78,12 +87,12 @@ public final class ShardCoordinator {
   }
 
   /** The oldest instances get the remainder of the division, and each keeps its own shards first. */
-  private static List<Integer> selectShards(Group group, Instance instance, int shardCount, boolean assignsFreeShards) {
+  private static List<Integer> selectShards(Group group, Instance instance, int shardCount, IntStream freeShards) {
     List<Instance> instances = group.instances().values().stream().filter(other -> !other.hasLeft).toList();
     int quota = shardCount / instances.size() + (instances.indexOf(instance) < shardCount % instances.size() ? 1 : 0);
     BitSet otherShards = new BitSet();
     instances.stream().filter(other -> !other.equals(instance)).forEach(other -> otherShards.or(other.shards));
-    return IntStream.concat(instance.shards.stream(), IntStream.range(0, assignsFreeShards ? shardCount : 0))
+    return IntStream.concat(instance.shards.stream(), freeShards)
         .filter(shard -> !otherShards.get(shard)).distinct().limit(quota).sorted().boxed().toList();
   }
 }

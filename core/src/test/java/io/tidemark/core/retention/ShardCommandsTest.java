@@ -10,8 +10,11 @@ import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.MissingRange;
 import io.tidemark.protocol.model.Precondition;
 import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -42,6 +45,54 @@ class ShardCommandsTest {
     assertFailure(ErrorCode.CONDITION_FAILED, applyCommand(createOpenCommand(0, 2)));
     assertFailure(ErrorCode.CONDITION_FAILED, applyCommand(new ConsumerCommand.OpenConsumer("indexer:0")));
     assertThat(openShard(0, 1).checkpointOffset()).isZero();
+  }
+
+  @Test
+  void rewindFencesAShardBelowItsOffsetAndKeepsItsCheckpoint() {
+    applyCommand(new ConsumerCommand.Checkpoint("indexer:0", openShard(0, 2).epoch(), 100));
+    long laggingEpoch = openShard(1, 2).epoch();
+    applyCommand(new ConsumerCommand.Checkpoint("indexer:1", laggingEpoch, 20));
+    var rewind = new ConsumerCommand.RewindConsumer("indexer", 50);
+    assertThat(checkCommand(rewind)).contains(ErrorCode.UNSUPPORTED_VERSION);
+
+    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V4));
+    assertThat(checkCommand(rewind)).isEmpty();
+    applyCommand(rewind);
+
+    assertFailure(ErrorCode.CONSUMER_FENCED,
+        applyCommand(new ConsumerCommand.Checkpoint("indexer:1", laggingEpoch, 100)));
+    assertThat(listConsumers()).extracting(ConsumerInfo::checkpointOffset).containsExactly(50L, 20L);
+    assertFailure(ErrorCode.INVALID_ARGUMENT, applyCommand(new ConsumerCommand.RewindConsumer("indexer", 51)));
+  }
+
+  @Test
+  void readBelowTheFloorNamesASnapshotIfOnlyShardsHaveOne() {
+    var unclaimed = new RetentionFixture(Map.of());
+    unclaimed.applyLeaderCommand(unclaimed.state.createFormatCommand(FormatVersion.V4));
+    unclaimed.appendUnplanned(100);
+    unclaimed.publishExternal(90, "index.1-of-2");
+    unclaimed.publishExternal(40, "index.0-of-2");
+    unclaimed.trimLog();
+
+    MissingRange range = unclaimed.state.checkRead(0, "").flatMap(Failure::missingRange).orElseThrow();
+
+    assertThat(range.snapshot()).map(SnapshotInfo::offset).contains(40L);
+    assertThat(range.kindMatches()).isFalse();
+  }
+
+  @Test
+  void acceptsAKindWithTheSuffixOfAFilterOnlyForAConsumerWithThatFilter() {
+    RecordFilter filter = RecordFilter.ALL.withKey(new byte[]{1});
+    var publish = new SnapshotCommand.PublishExternalSnapshot(0, filter.qualifySnapshotKind("sums"), "s3://a/b", 1, "");
+    applyCommand(new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "required")));
+    assertThat(checkCommand(publish)).contains(ErrorCode.INVALID_ARGUMENT);
+
+    applyCommand(new ConsumerCommand.RegisterConsumer("sums", 0, false, "sums", "", Optional.empty(), filter, 0));
+    assertThat(checkCommand(publish)).isEmpty();
+  }
+
+  private Optional<ErrorCode> checkCommand(Command command) {
+    return log.state.checkCommand(log.segments, log.tail.bytePosition(), command).map(Failure::code);
   }
 
   @Test

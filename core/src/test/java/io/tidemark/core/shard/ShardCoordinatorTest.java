@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 class ShardCoordinatorTest {
   private final ShardCoordinator coordinator = new ShardCoordinator();
   private long term = 1;
+  private long termStartMillis;
   private long nowMillis;
   private long sequence;
 
@@ -48,6 +49,19 @@ class ShardCoordinatorTest {
   }
 
   @Test
+  void assignsAShardOfAnUnknownHolderOnlyAfterThePreviousLeadersLeases() {
+    term++;
+    termStartMillis = nowMillis;
+    renewShards(2, 4);
+    renewShards(3, 4, 1, 2, 3);
+    nowMillis += 6000;
+    renewShards(3, 4, 1, 2);
+    assertThat(renewShards(2, 4)).as("the shard that its holder has released").containsExactly(3);
+    nowMillis++;
+    assertThat(renewShards(2, 4, 3)).containsExactly(0, 3);
+  }
+
+  @Test
   void ignoresAnInstanceWithAnotherShardCount() {
     renewShards(2, 8);
     assertThat(renewShards(1, 4, 0, 1, 2, 3)).containsExactly(0, 1, 2, 3);
@@ -57,6 +71,7 @@ class ShardCoordinatorTest {
     var request =
         new LogRequest.RenewShards(1, "indexer", instanceId, sequence++, shardCount, List.of(heldShards), false);
     return ((ConsumerResponse.ShardAssignment) coordinator.renewShards(request, term,
+        TimeUnit.MILLISECONDS.toNanos(termStartMillis),
         TimeUnit.MILLISECONDS.toNanos(nowMillis))).shards();
   }
 }

@@ -123,9 +123,13 @@ final class AppendAttempt {
     if (isAtomic) {
       return OperationFailure.fromFailedAppend(failure);
     }
-    OperationFailure lineFailure = OperationFailure.fromFailedLine(failure, duplicateCount + storedCount + 1L);
+    return selectStatus(OperationFailure.fromFailedLine(failure, duplicateCount + storedCount + 1L), storedCount);
+  }
+
+  /** Returns the response to a request whose first {@code storedCount} records are stored. */
+  static RuntimeException selectStatus(OperationFailure lineFailure, int storedCount) {
     // Status 413 promises that nothing was stored. The limit was lowered after the session was opened.
-    return failure.getCode() == ErrorCode.RECORD_TOO_LARGE && storedCount > 0
+    return lineFailure.getCode().equals(ErrorCode.RECORD_TOO_LARGE.name()) && storedCount > 0
         ? new HttpFailure(HttpResponseStatus.CONFLICT, lineFailure)
         : lineFailure;
   }

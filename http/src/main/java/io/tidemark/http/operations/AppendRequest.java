@@ -1,6 +1,7 @@
 package io.tidemark.http.operations;
 
 import io.netty.handler.codec.http.HttpResponseStatus;
+import io.tidemark.api.OperationFailure;
 import io.tidemark.client.AppendCondition;
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
@@ -39,6 +40,15 @@ record AppendRequest(List<NewRecord> records, long firstNumber, boolean allowsGa
   int findOversizedRecord(int maxRecordBytes) {
     return IntStream.range(0, records.size()).filter(index -> computeContentBytes(records.get(index)) > maxRecordBytes)
         .findFirst().orElse(-1);
+  }
+
+  /** Refuses the whole request if a record is above {@code maxRecordBytes}. */
+  void requireRecordSizes(int maxRecordBytes) {
+    int index = findOversizedRecord(maxRecordBytes);
+    if (index >= 0) {
+      throw new OperationFailure(ErrorCode.RECORD_TOO_LARGE.name(), "record " + (index + 1) + " exceeds "
+          + "max-record-bytes=" + maxRecordBytes + ", so no record was stored; split it, or raise the log's setting");
+    }
   }
 
   private static long computeContentBytes(NewRecord record) {

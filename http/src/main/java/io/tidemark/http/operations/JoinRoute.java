@@ -19,6 +19,8 @@ public final class JoinRoute {
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
   /** The client must process a response within its lease. */
   private static final long DEFAULT_LIMIT = 1000;
+  /** Holds the state of an instance with the most shards and partitions. */
+  private static final int MAX_BODY_BYTES = 1 << 20;
 
   private final RecordMemory recordMemory;
 
@@ -28,7 +30,7 @@ public final class JoinRoute {
 
   public Route getRoute() {
     return Route.of("POST /api/v1/logs/{log}/consumers/{name}/join", this::pollShards).withFields("instance", "limit",
-        "base64", "leave");
+        "base64", "leave").withMaxBodyBytes(MAX_BODY_BYTES);
   }
 
   private void pollShards(Call call) {

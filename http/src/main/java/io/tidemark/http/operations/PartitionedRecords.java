@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidemark.api.OperationFailure;
 import io.tidemark.api.RecordJson;
 import io.tidemark.client.AppendException;
+import io.tidemark.client.AppendSession;
 import io.tidemark.client.NewRecord;
 import io.tidemark.client.PartitionOffset;
 import io.tidemark.client.PartitionedSession;
@@ -12,8 +13,10 @@ import io.tidemark.http.routing.Call;
 import io.tidemark.protocol.ErrorCode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Appends to a partitioned log as a whole. */
 final class PartitionedRecords {
@@ -25,14 +28,28 @@ final class PartitionedRecords {
   }
 
   static void appendRecords(Call call, List<NewRecord> records) {
+    var request = new AppendRequest(records, AppendSession.NO_NUMBER, false, Optional.empty());
     List<CompletableFuture<PartitionOffset>> results = new ArrayList<>();
     try (PartitionedSession session = call.getClient().openPartitionedSession(call.getLogName())) {
+      records.stream().findFirst()
+          .ifPresent(first -> request.requireRecordSizes(session.getMaxRecordBytes(first.key())));
       records.forEach(record -> results.add(session.append(record)));
     } catch (AppendException e) {
-      boolean isAbsent = results.stream().allMatch(result -> result.isCompletedExceptionally()
-          && result.exceptionNow() instanceof AppendException failure && failure.isDefinitelyAbsent());
-      throw isAbsent ? e : new OperationFailure(ErrorCode.OUTCOME_UNKNOWN.name(),
-          "each partition may have stored a prefix of its records; in one of them, " + e.getMessage());
+      // A failure to close the session changes no record's outcome.
+      if (results.isEmpty()) {
+        throw e;
+      }
+    }
+    for (int index = 0; index < results.size(); index++) {
+      try {
+        results.get(index).join();
+      } catch (CompletionException e) {
+        if (!(e.getCause() instanceof AppendException failure)) {
+          throw e;
+        }
+        throw AppendAttempt.selectStatus(
+            OperationFailure.fromFailedLine(failure, index + 1L, results.subList(index + 1, results.size())), index);
+      }
     }
     call.sendValue(HttpResponseStatus.OK, generator -> {
       generator.writeStartObject().writeStringProperty("log", call.getLogName()).writeArrayPropertyStart("records");

@@ -109,13 +109,8 @@ final class PooledSession {
     discardSession();
     AppendSession opened = openSession();
     session = opened;
-    int index = request.findOversizedRecord(opened.getMaxRecordBytes());
-    if (index >= 0) {
-      // Submitting it would fail the session, and with it the requests that share it.
-      throw new OperationFailure(ErrorCode.RECORD_TOO_LARGE.name(), "record " + (index + 1) + " exceeds "
-          + "max-record-bytes=" + opened.getMaxRecordBytes() + ", so no record was stored; split it, or raise the "
-          + "log's setting");
-    }
+    // Submitting such a record would fail the session, and with it the requests that share it.
+    request.requireRecordSizes(opened.getMaxRecordBytes());
     if (!request.allowsGaps() && !records.isEmpty() && skipsNumbers(opened, firstNumber)) {
       // A request that this one has overtaken could no longer be stored under its numbers.
       throw new OperationFailure("NUMBER_GAP",

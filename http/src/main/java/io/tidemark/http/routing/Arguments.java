@@ -24,7 +24,6 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** The path variables, query parameters and body fields of a request, as text. Errors name the argument. */
 public final class Arguments {
-  private static final int MAX_BODY_BYTES = 64 << 10;
   /** A query parameter of every route whose path names a log. */
   private static final String PARTITION = "partition";
 
@@ -49,7 +48,7 @@ public final class Arguments {
       values.put(name, texts.getFirst());
     });
     if (!route.bodyFields().isEmpty()) {
-      readFields(body, route.bodyFields());
+      readFields(body, route.bodyFields(), route.maxBodyBytes());
     }
   }
 
@@ -108,11 +107,11 @@ public final class Arguments {
     return objects.getOrDefault(name, Map.of());
   }
 
-  private void readFields(InputStream body, Set<String> knownNames) throws IOException {
-    byte[] bytes = body.readNBytes(MAX_BODY_BYTES + 1);
-    if (bytes.length > MAX_BODY_BYTES) {
+  private void readFields(InputStream body, Set<String> knownNames, int maxBodyBytes) throws IOException {
+    byte[] bytes = body.readNBytes(maxBodyBytes + 1);
+    if (bytes.length > maxBodyBytes) {
       throw new HttpFailure(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, ErrorCode.LIMIT_EXCEEDED.name(),
-          "the body exceeds " + Units.formatSize(MAX_BODY_BYTES) + ", the limit of this operation");
+          "the body exceeds " + Units.formatSize(maxBodyBytes) + ", the limit of this operation");
     }
     JsonNode root = MapperHolder.MAPPER.readTree(JsonBodies.openReader(new ByteArrayInputStream(bytes)));
     if (!root.isObject() && !root.isMissingNode()) {

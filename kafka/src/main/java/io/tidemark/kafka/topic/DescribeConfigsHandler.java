@@ -15,6 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 
 /** Shows a log's settings as a topic's configuration, with its floor and the snapshot that covers the floor. */
 public record DescribeConfigsHandler(Caller caller) {
@@ -22,6 +24,8 @@ public record DescribeConfigsHandler(Caller caller) {
   /** kafka-topics prints only entries from this source. */
   private static final int DYNAMIC_TOPIC_SOURCE = 1;
   private static final int STRING_TYPE = 2;
+  private static final String PARTITION_KEY_PREFIX = "tidemark.partition.";
+  private static final long PARTITION_TIMEOUT_SECONDS = 2;
 
   private record Resource(int type, String name, List<String> keys) {}
 
@@ -48,17 +52,38 @@ public record DescribeConfigsHandler(Caller caller) {
     return caller.callLog(new Partition<>(resource.name(), 0, resource), log -> Futures.chainResponse(
         caller.queryLog(log, new Query.GetSettings()), Response.Settings.class, settings -> {
           entries.putAll(TopicConfigs.describeSettings(settings.settings()));
-          return caller.queryLog(log, new Query.FindStart(""));
+          return log.partitionCount() > 1 ? describePartitions(resource, log.partitionCount(), entries)
+              : caller.queryLog(log, new Query.FindStart("")).thenApply(start -> addStart("tidemark.", start, entries));
         })).thenApply(response -> {
-          if (response instanceof ConsumerResponse.StartPoint start) {
-            entries.put("tidemark.floor.offset", Long.toString(start.floorOffset()));
-            start.snapshot().ifPresent(snapshot -> entries.put("tidemark.snapshot", describeSnapshot(snapshot)));
-          }
           if (!resource.keys().isEmpty()) {
             entries.keySet().retainAll(resource.keys());
           }
           return new Result(resource, response, entries);
         });
+  }
+
+  /** Clients describe topics when they start, so a partition that does not answer in time is omitted. */
+  private CompletableFuture<Response> describePartitions(Resource resource, int partitionCount,
+      Map<String, String> entries) {
+    boolean isRequested =
+        resource.keys().isEmpty() || resource.keys().stream().anyMatch(key -> key.startsWith(PARTITION_KEY_PREFIX));
+    List<Integer> indexes = IntStream.range(0, isRequested ? partitionCount : 0).boxed().toList();
+    return Futures.mapAll(indexes,
+        index -> caller.callLog(new Partition<>(resource.name(), index, resource),
+            log -> caller.queryLog(log, new Query.FindStart("")))
+            .completeOnTimeout(Response.DONE, PARTITION_TIMEOUT_SECONDS, TimeUnit.SECONDS))
+        .thenApply(starts -> {
+          indexes.forEach(index -> addStart(PARTITION_KEY_PREFIX + index + ".", starts.get(index), entries));
+          return Response.DONE;
+        });
+  }
+
+  private static Response addStart(String keyPrefix, Response response, Map<String, String> entries) {
+    if (response instanceof ConsumerResponse.StartPoint start) {
+      entries.put(keyPrefix + "floor.offset", Long.toString(start.floorOffset()));
+      start.snapshot().ifPresent(snapshot -> entries.put(keyPrefix + "snapshot", describeSnapshot(snapshot)));
+    }
+    return response;
   }
 
   private static void writeResult(ResponseWriter output, Result result) {

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -47,8 +48,11 @@ final class FollowedLogs {
       return CompletableFuture.failedFuture(
           TidemarkException.of(ErrorCode.OVERLOADED, "it follows " + MAX_LOG_COUNT + " other logs"));
     }
-    lookup = context.client().callAnyNode(new NodeRequest.ListLogs(logId, 1, 0), ReadStateTracker.BARRIER_TIMEOUT)
-        .thenApply(response -> addLog(logId, Failures.castResponse(response, Response.LogList.class)));
+    // No read depends on the metadata log, so only the absence of a log needs its confirmation.
+    lookup = findLog(logId, true)
+        .thenCompose(found -> found.isPresent() ? CompletableFuture.completedFuture(found) : findLog(logId, false))
+        .thenApply(found -> addLog(
+            found.orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "no log has the id " + logId))));
     lookups.put(logId, lookup);
     lookup.whenComplete((_, _) -> lookups.remove(logId));
     return lookup;
@@ -76,9 +80,15 @@ final class FollowedLogs {
     List.copyOf(logs.values()).forEach(log -> log.close(log.createUnavailableFailure()));
   }
 
-  private FollowedLog addLog(long logId, Response.LogList page) {
-    Response.LogLocation location = page.logs().stream().filter(listed -> listed.logId() == logId).findFirst()
-        .orElseThrow(() -> TidemarkException.of(ErrorCode.UNKNOWN_LOG, "no log has the id " + logId));
+  private CompletableFuture<Optional<Response.LogLocation>> findLog(long logId, boolean acceptsUnconfirmed) {
+    return context.client()
+        .callAnyNode(new NodeRequest.ListLogs(logId, 1, 0, acceptsUnconfirmed), ReadStateTracker.BARRIER_TIMEOUT)
+        .thenApply(response -> Failures.castResponse(response, Response.LogList.class).logs().stream()
+            .filter(listed -> listed.logId() == logId).findFirst());
+  }
+
+  private FollowedLog addLog(Response.LogLocation location) {
+    long logId = location.logId();
     var log = new FollowedLog(context, location, () -> logs.remove(logId));
     logs.put(logId, log);
     return log;

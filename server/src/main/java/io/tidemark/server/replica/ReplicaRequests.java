@@ -2,6 +2,7 @@ package io.tidemark.server.replica;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
@@ -93,8 +94,7 @@ final class ReplicaRequests {
     openRequests.add(responder);
     switch (request) {
       case LogRequest.Control control -> handleControl(control, responder);
-      case LogRequest.RenewShards renew -> responder.respond(raft.getLeader() == null ? replica.createNotLeaderFailure()
-          : shardCoordinator.renewShards(renew, raft.getTerm(), context.eventLoop().getNanoTime()));
+      case LogRequest.RenewShards renew -> renewShards(renew, responder);
       case ReplicaRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
       case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
         if (passed) {
@@ -110,6 +110,20 @@ final class ReplicaRequests {
   /** Fails the open requests with the one code that leaves open whether they took effect. */
   void close() {
     List.copyOf(openRequests).forEach(request -> request.respond(replica.createNotLeaderFailure()));
+  }
+
+  private void renewShards(LogRequest.RenewShards request, Responder responder) {
+    RaftReplica raft = replica.getRaft();
+    if (raft.getLeader() == null) {
+      responder.respond(replica.createNotLeaderFailure());
+      return;
+    }
+    raft.addReadBarrier(passed -> {
+      Leader leader = raft.getLeader();
+      responder.respond(!passed || leader == null ? replica.createNotLeaderFailure()
+          : shardCoordinator.renewShards(request, raft.getTerm(), leader.getTermStartNanos(),
+              context.eventLoop().getNanoTime()));
+    });
   }
 
   private void handleControl(LogRequest.Control control, Responder responder) {

@@ -41,9 +41,9 @@ final class PartitionCuts {
         && (command instanceof LeaderCommand.AdvanceFloor || command instanceof LeaderCommand.EvictForSpace);
   }
 
-  /** Proposes a client's command. An eviction frees space, and so proceeds without partition 0. */
-  void proposeRequest(Proposal.Control proposal, boolean isCut) {
-    inheritance.inheritPolicy(failure -> failure.filter(_ -> isCut).ifPresentOrElse(proposal.onResponse(),
+  /** Proposes a client's cut or eviction. A declaration that arrived after an eviction would undo that. */
+  void proposeRequest(Proposal.Control proposal) {
+    inheritance.inheritPolicy(failure -> failure.ifPresentOrElse(proposal.onResponse(),
         () -> replica.context().replica().propose(proposal)));
   }
 

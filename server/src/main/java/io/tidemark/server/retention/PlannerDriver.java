@@ -142,9 +142,9 @@ final class PlannerDriver {
           ? Math.min(trim.toOffset(), leader.getTail().getEndOffset())
           : trim.toOffset();
       LeaderCommand cut = createPlanner(leader, 0).planTrim(request.actor(), toOffset, request.token());
-      partitionCuts.proposeRequest(Proposal.Control.ofLeaderCommand(request, cut, responder::respond), true);
+      partitionCuts.proposeRequest(Proposal.Control.ofLeaderCommand(request, cut, responder::respond));
     } else if (partitionCuts.needsPolicy(request.command())) {
-      partitionCuts.proposeRequest(Proposal.Control.ofRequest(request, responder::respond), false);
+      partitionCuts.proposeRequest(Proposal.Control.ofRequest(request, responder::respond));
     } else if (request.command() instanceof SnapshotCommand.BeginSnapshot begin && begin.sizeBytes() > 0) {
       proposeUpload(request, begin, responder);
     } else {

@@ -49,6 +49,18 @@ class ShardTest extends Scenario {
   }
 
   @Test
+  void waitsForTheLeaseOfAnInstanceThatIsCutOffWithTheLeader() {
+    // An idle log sleeps, and its consensus clock then stops.
+    cluster.runFor(ofSeconds(30));
+    joinInstances(2);
+
+    instances.getFirst().suspend();
+    nodeA.losePower();
+
+    runUntil("the takeover", () -> pollInstances().equals(List.of(0, SHARD_COUNT)));
+  }
+
+  @Test
   void refusesAnInstanceOfAnEarlierRegistration() {
     assertThat(commitAndGetOutcome(createRegistration(8))).isEqualTo("OK");
     assertThat(commitAndGetOutcome(new ConsumerCommand.UnregisterConsumer("indexer"))).isEqualTo("OK");

@@ -1,0 +1,169 @@
+package io.tidemark.examples;
+
+import static io.tidemark.examples.ConsumerVariant.CONSUMER_NAME;
+import static io.tidemark.examples.ConsumerVariant.MATCHING_PREFIX;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.ConsumerEvictedException;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.examples.ConsumerVariant.Delivery;
+import io.tidemark.examples.ConsumerVariant.ReaderType;
+import io.tidemark.examples.ConsumerVariant.Shape;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.model.ConsumerInfo;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * What holds for a plain consumer holds with partitions, filters and shards, and for projections. Each test runs all
+ * {@linkplain ConsumerVariant variants} at once, because most of its time is that of a lease.
+ */
+@Tag("long")
+class ConsumerContractTest {
+  private static final int RECORD_COUNT = 20;
+
+  private static TestCluster cluster;
+  private static int logCount;
+
+  private final List<ConsumerVariant> variants = new ArrayList<>();
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new TestCluster(3, Map.of());
+  }
+
+  @AfterAll
+  static void stopCluster() {
+    cluster.close();
+  }
+
+  @AfterEach
+  void stopInstances() {
+    variants.forEach(ConsumerVariant::close);
+  }
+
+  @Test
+  void checkpointsTheRecordsThatTheFilterSkips() throws Exception {
+    startVariants(Shape::isFiltered, 1);
+
+    variants.forEach(variant -> variant.appendRecords("us", "skipped", RECORD_COUNT));
+
+    waitUntil("the checkpoint", variant -> variant.hasCheckpoint(2 * RECORD_COUNT));
+    assertThat(variants).allSatisfy(variant -> assertThat(variant.deliveries).extracting(Delivery::value)
+        .containsOnly("first"));
+  }
+
+  @Test
+  void failsOrRepeatsTheRecordsAfterARewind() throws Exception {
+    startVariants(shape -> shape.type() != ReaderType.PROJECTION, 1);
+
+    for (ConsumerVariant variant : variants) {
+      variant.deliveries.clear();
+      variant.listPartitionNames().forEach(name -> cluster.admin.rewindConsumer(name, CONSUMER_NAME, 5));
+      // An opened consumer learns of it from its next checkpoint, and a joined one on an idle log too.
+      if (variant.shape.type() == ReaderType.OPENED) {
+        variant.appendRecords(MATCHING_PREFIX, "second", 1);
+      }
+    }
+
+    waitUntil("the fence or the repetition", variant -> variant.failureCodes.contains(ErrorCode.CONSUMER_FENCED)
+        ? variant.hasCheckpoint(5)
+        : hasDelivered(variant, 5, RECORD_COUNT));
+  }
+
+  @Test
+  void checkpointsNoUnreadRecordAfterTheFilterIsRemoved() throws Exception {
+    startVariants(Shape::isFiltered, 1);
+
+    for (ConsumerVariant variant : variants) {
+      cluster.admin.unregisterConsumer(variant.logName, CONSUMER_NAME);
+      variant.registerConsumer(false);
+      variant.appendRecords("us", "second", RECORD_COUNT);
+    }
+
+    waitUntil("the failure or the checkpoint",
+        variant -> variant.hasEnded() || variant.hasCheckpoint(2 * RECORD_COUNT));
+    assertThat(variants).allMatch(variant -> variant.hasCheckpoint(0) || hasDelivered(variant, 0, 2 * RECORD_COUNT));
+  }
+
+  @Test
+  void reportsAnEvictionAndKeepsIt() throws Exception {
+    startVariants(shape -> true, 2);
+
+    for (ConsumerVariant variant : variants) {
+      variant.listPartitionNames().forEach(name -> cluster.admin.evictConsumer(name, CONSUMER_NAME, "test"));
+      variant.appendRecords(MATCHING_PREFIX, "second", RECORD_COUNT);
+    }
+
+    waitUntil("the end of all instances", ConsumerVariant::hasEnded);
+    assertThat(variants).allSatisfy(variant -> {
+      assertThat(variant.failureCodes).containsOnly(ErrorCode.CONSUMER_EVICTED);
+      assertThat(variant.listConsumers()).extracting(ConsumerInfo::state).containsOnly(ConsumerInfo.State.EVICTED);
+      assertThatThrownBy(
+          () -> cluster.readValues(variant.listPartitionNames().get(0), ReadOptions.fromCheckpoint(CONSUMER_NAME)))
+          .isInstanceOf(ConsumerEvictedException.class);
+    });
+  }
+
+  @Test
+  void reportsARestoreThatOutlastsTheLease(@TempDir Path backupDirectory) throws Exception {
+    createVariants(shape -> true);
+    cluster.backUpDisks(backupDirectory);
+    variants.forEach(variant -> variant.appendRecords(MATCHING_PREFIX, "discarded", RECORD_COUNT));
+    variants.forEach(ConsumerVariant::startInstance);
+    waitUntil("the checkpoint", variant -> variant.hasCheckpoint(2 * RECORD_COUNT));
+
+    cluster.restoreDisks(backupDirectory, Limits.SHARD_LEASE);
+    variants.forEach(variant -> variant.appendRecords(MATCHING_PREFIX, "new", 2 * RECORD_COUNT));
+
+    waitUntil("the failure or the checkpoint",
+        variant -> variant.hasEnded() || variant.hasCheckpoint(3 * RECORD_COUNT));
+    assertThat(variants).allSatisfy(variant -> {
+      assertThat(variant.failureCodes).containsExactly(ErrorCode.HISTORY_DIVERGED);
+      assertThat(variant.deliveries).extracting(Delivery::value).doesNotContain("new");
+    });
+  }
+
+  private void createVariants(Predicate<Shape> isSelected) {
+    ConsumerVariant.streamShapes().filter(isSelected)
+        .forEach(shape -> variants.add(new ConsumerVariant(cluster, "variant-" + ++logCount, shape)));
+    variants.forEach(variant -> variant.appendRecords(MATCHING_PREFIX, "first", RECORD_COUNT));
+  }
+
+  /** Returns once each has checkpointed its first records. Only instances that join can be several. */
+  private void startVariants(Predicate<Shape> isSelected, int instanceCount) throws Exception {
+    createVariants(isSelected);
+    for (ConsumerVariant variant : variants) {
+      boolean isShared = variant.shape.type() == ReaderType.JOINED || variant.shape.shardCount() > 0;
+      for (int index = 0; index < (isShared ? instanceCount : 1); index++) {
+        variant.startInstance();
+      }
+    }
+    waitUntil("the first checkpoint", variant -> variant.hasCheckpoint(RECORD_COUNT));
+  }
+
+  private void waitUntil(String description, Predicate<ConsumerVariant> condition) throws Exception {
+    for (ConsumerVariant variant : variants) {
+      TestCluster.waitUntil(description + " of " + variant, () -> condition.test(variant));
+    }
+  }
+
+  private static boolean hasDelivered(ConsumerVariant variant, long fromOffset, long toOffset) {
+    return LongStream.range(fromOffset, toOffset).allMatch(offset -> variant.deliveries.stream()
+        .filter(delivery -> delivery.offset() == offset).map(Delivery::partition).distinct()
+        .count() == variant.listPartitionNames().size());
+  }
+}
