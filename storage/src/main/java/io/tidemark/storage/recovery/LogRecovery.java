@@ -36,7 +36,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Recovers one generation: chooses a checkpoint, verifies the entries after it and cuts the rest. It needs no free
- * space, and reads no file of the segments before the checkpoint. A crash during recovery changes no later outcome.
+ * space, and reads no file of the segments before the checkpoint, unless one lacks its own checkpoint. A crash
+ * during recovery changes no later outcome.
  */
 final class LogRecovery {
   private static final Logger LOGGER = LoggerFactory.getLogger(LogRecovery.class);
@@ -81,6 +82,7 @@ final class LogRecovery {
     deleteObsoleteFiles(checkpointTail.getIndex());
     addMissingSegments(checkpointTail.getIndex());
     loadCheckpointFiles(checkpointTail.getIndex());
+    deleteTruncatedSegments(checkpointTail.getIndex());
     new FullDiskRecovery(fileSystem, directory).freeSpace(checkpointTail.getIndex());
     LogTail tail = verifyEntries(checkpointTail);
     directory.truncateSuffix(tail, false);
@@ -106,7 +108,7 @@ final class LogRecovery {
     for (String name : names) {
       Optional<LogTail> start = Segment.parseFileName(name);
       if (start.isPresent() && !directory.addSegment(new Segment(start.get()))) {
-        fileSystem.delete(directory.getPath().resolve(name));
+        deleteDuplicateSegment(new Segment(start.get()));
       }
     }
     // The rename of a spare to a segment is not flushed, so a spare may hold entries that were reported as durable.
@@ -120,6 +122,55 @@ final class LogRecovery {
         fileSystem.rename(spare, directory.getPath(segment.get()));
       } else {
         fileSystem.delete(spare);
+      }
+    }
+  }
+
+  /** Of two segments with one start index, the one that its checkpoint names stays. */
+  private void deleteDuplicateSegment(Segment segment) throws IOException {
+    Segment other = directory.getSegmentStartingAt(segment.getStartIndex());
+    if (other != null && directory.readCheckpoint(segment.getStartIndex())
+        .filter(checkpoint -> checkpoint.tail().equals(segment.getStart())).isPresent()) {
+      directory.deleteSegment(other);
+      directory.addSegment(segment);
+    } else {
+      fileSystem.delete(directory.getPath(segment));
+    }
+  }
+
+  /**
+   * A truncated segment returns if a backup is copied over the directory, and its name would vouch for truncated frames
+   * before it. It has no checkpoint, and no chain of frames leads from it to the later term of the next segment.
+   */
+  private void deleteTruncatedSegments(long checkpointIndex) throws IOException {
+    LogTail end = null;
+    for (Segment segment : directory.getSegments(directory.getStartIndex() + 1, checkpointIndex + 1).reversed()) {
+      long startIndex = segment.getStartIndex();
+      if (end == null || checkpointIndexes.contains(startIndex) || directory.isCheckpointOmitted(startIndex)
+          || segment.getStart().position().term() == end.position().term() || reachesTerm(segment, end)) {
+        end = segment.getStart();
+      } else {
+        LOGGER.warn("Deleting {}: the next segment does not follow it", directory.getPath(segment));
+        directory.deleteSegment(segment);
+      }
+    }
+  }
+
+  /** Returns whether the segment's frames continue up to one with the term of {@code end}. */
+  private boolean reachesTerm(Segment segment, LogTail end) throws IOException {
+    Path path = directory.getPath(segment);
+    try (FileHandle file = fileSystem.openFile(path, OpenOption.DIRECT)) {
+      Optional<Integer> salt = segment.readSalt(file, path);
+      if (salt.isEmpty()) {
+        return false;
+      }
+      try (SegmentScanner scanner = new SegmentScanner(file, sharedIndex, context.allocator(), segment, salt.get(),
+          segment.getStart(), Blocks.MAX_TRANSFER_BYTES)) {
+        Entry entry = scanner.readEntry();
+        while (entry != null && entry.header().term() != end.position().term()) {
+          entry = scanner.readEntry();
+        }
+        return entry != null;
       }
     }
   }

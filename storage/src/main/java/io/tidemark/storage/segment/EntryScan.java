@@ -2,7 +2,9 @@ package io.tidemark.storage.segment;
 
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.ReadTarget;
+import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.storage.fs.FileHandle;
 import io.tidemark.storage.fs.FileSystem.OpenOption;
 import io.tidemark.storage.io.StorageContext;
@@ -12,7 +14,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,12 @@ public final class EntryScan {
 
   /** What to read. With {@code verifyMetadata}, a read from a segment's start uses no cached header or index. */
   public record Request(ReadTarget target, long maxIndex, int maxBytes, boolean verifyMetadata) {}
+
+  /** Sees every frame that a scan reads. */
+  private interface FrameCheck {
+    /** Returns false if the frame counts as damaged. */
+    boolean acceptFrame(EntryHeader header) throws IOException;
+  }
 
   private final StorageContext context;
   private final IndexCache indexCache;
@@ -107,15 +114,54 @@ public final class EntryScan {
       try (SegmentScanner scanner = new SegmentScanner(file, sharedIndex, context.allocator(), segment, salt.get(),
           index.findScanStart(request.target()), (long) request.maxBytes() + SparseIndex.INTERVAL_BYTES)) {
         // Only the writer extends an unsealed index, because the entries of its segment may be truncated.
-        collectEntries(scanner, endIndex, unsealedIndex != null ? _ -> {} : index::addEntry);
-        if (unsealedIndex == null && scanner.getTail().getIndex() == Math.min(endIndex, request.maxIndex())) {
+        collectEntries(scanner, endIndex, unsealedIndex != null ? _ -> true : header -> {
+          if (!verifyCommitted(file, segment, salt.get(), header)) {
+            return false;
+          }
+          index.addEntry(header);
+          return true;
+        });
+        if (unsealedIndex == null && damagedIndex == NO_DAMAGE
+            && scanner.getTail().getIndex() == Math.min(endIndex, request.maxIndex())) {
           maintenance.saveRebuiltIndex(directory, index);
         }
       }
     }
   }
 
-  private void collectEntries(SegmentScanner scanner, long endIndex, Consumer<EntryHeader> onScanned)
+  /**
+   * Returns whether the frame of a sealed segment is followed by an unbroken chain up to a committed entry. Only the
+   * frames of a term that ends in the segment need a read, which ends at the next point of a stored index.
+   */
+  private boolean verifyCommitted(FileHandle file, Segment segment, int salt, EntryHeader header) throws IOException {
+    CommittedTerms terms = segment.getCommittedTerms();
+    if (terms.isCommitted(header)) {
+      return true;
+    }
+    Segment next = directory.findSegmentFrom(segment.getStartIndex() + 1);
+    if (next == null) {
+      return true;
+    }
+    terms.addPosition(next.getStart().position());
+    List<LogPosition> termEnds = new ArrayList<>();
+    try (SegmentScanner scanner = new SegmentScanner(file, sharedIndex, context.allocator(), segment, salt,
+        header.getTailAfter(), SparseIndex.INTERVAL_BYTES)) {
+      for (EntryHeader last = header; !terms.isCommitted(last);) {
+        Entry entry = scanner.readEntry();
+        if (entry == null) {
+          return false;
+        }
+        if (entry.header().term() != last.term()) {
+          termEnds.add(last.getTailAfter().position());
+        }
+        last = entry.header();
+      }
+    }
+    termEnds.forEach(terms::addPosition);
+    return true;
+  }
+
+  private void collectEntries(SegmentScanner scanner, long endIndex, FrameCheck frameCheck)
       throws IOException {
     for (nextIndex = scanner.getTail().getIndex() + 1; nextIndex <= Math.min(endIndex,
         request.maxIndex()); nextIndex++) {
@@ -124,11 +170,10 @@ public final class EntryScan {
         return;
       }
       Entry entry = scanner.readEntry();
-      if (entry == null) {
+      if (entry == null || !frameCheck.acceptFrame(entry.header())) {
         damagedIndex = nextIndex;
         return;
       }
-      onScanned.accept(entry.header());
       if (!entries.isEmpty() && entryBytes + entry.getSize() > request.maxBytes()) {
         return;
       }
@@ -145,9 +190,11 @@ public final class EntryScan {
     SparseIndex index = reload ? null : indexCache.getIndex(segment);
     if (index == null) {
       Path path = directory.getPath(segment.getStartIndex(), LogDirectory.INDEX_SUFFIX);
-      index = new SparseIndex(segment.getStart(), SparseIndex.FORMAT.readFile(context.fileSystem(), path)
+      List<LogTail> points = SparseIndex.FORMAT.readFile(context.fileSystem(), path)
           .filter(stored -> stored.start().equals(segment.getStart())).map(SparseIndex.Stored::points)
-          .orElse(List.of()));
+          .orElse(List.of());
+      points.forEach(point -> segment.getCommittedTerms().addPosition(point.position()));
+      index = new SparseIndex(segment.getStart(), points);
       indexCache.putIndex(segment, index);
     }
     return index;

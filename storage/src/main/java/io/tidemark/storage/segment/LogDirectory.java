@@ -256,6 +256,15 @@ public final class LogDirectory {
     return true;
   }
 
+  /** Durably deletes a segment that is not part of the log. */
+  public void deleteSegment(Segment segment) throws IOException {
+    synchronized (this) {
+      segments.remove(segment);
+    }
+    fileSystem.delete(getPath(segment));
+    fileSystem.flushDirectory(path);
+  }
+
   /** Advances the start index in memory and returns the segments before it. */
   synchronized List<Segment> removeSegmentsBefore(long index) {
     List<Segment> removed = getSegments(0, index);

@@ -37,6 +37,7 @@ public final class Segment {
   public record Header(LogTail start, int salt) {}
 
   private final LogTail start;
+  private final CommittedTerms committedTerms = new CommittedTerms();
   private volatile @Nullable Integer salt;
   private volatile @Nullable SparseIndex unsealedIndex;
 
@@ -101,6 +102,10 @@ public final class Segment {
   /** Returns the file position of the frame that follows {@code tail}. */
   public long getFilePosition(LogTail tail) {
     return HEADER_BYTES + tail.bytePosition() - start.bytePosition();
+  }
+
+  CommittedTerms getCommittedTerms() {
+    return committedTerms;
   }
 
   /** Returns the index that the writer maintains; null if the segment is sealed. */

@@ -64,6 +64,7 @@ public record SegmentRepair(StorageContext context, LogDirectory directory, Rand
       BlockWriter.createForRepair(file, context.allocator(), position, reportSegment).overwriteBytes(parts);
       file.flush();
     }
+    entries.forEach(entry -> segment.getCommittedTerms().addPosition(entry.header().getTailAfter().position()));
   }
 
   /** Prefers the old salt, which keeps the other frames valid. A stored frame and its original reveal it. */

@@ -1,0 +1,94 @@
+package io.tidemark.simulation.disk;
+
+import static io.tidemark.simulation.disk.StorageFixture.createCheckpoint;
+import static io.tidemark.simulation.disk.StorageFixture.describeEntries;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.log.CapturedRaftSnapshot;
+import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.LogTail;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Entries that a later leader has replaced return to the disk, as when a backup is copied over the data directory. */
+class TruncatedFramesTest {
+  private static final int COMMITTED_COUNT = 6;
+
+  private final StorageFixture fixture = new StorageFixture(1);
+  private final List<Entry> entries = new ArrayList<>();
+
+  TruncatedFramesTest() throws IOException {}
+
+  /** Committed segments have ten entries. A truncated one starts after {@code truncatedSegmentStart}, if positive. */
+  @ParameterizedTest
+  @CsvSource({"100, 0", "30000, 0", "100, 8", "30000, 8", "100, 10"})
+  void servesNoTruncatedEntryAndRepairsItsSegment(int payloadBytes, int truncatedSegmentStart) throws IOException {
+    appendEntries(COMMITTED_COUNT, 1, payloadBytes, 0);
+    appendEntries(truncatedSegmentStart == 0 ? 3 : 6, 1, payloadBytes, truncatedSegmentStart);
+    Map<Path, ByteBuffer> backup = copySegments();
+    entries.subList(COMMITTED_COUNT, entries.size()).clear();
+    fixture.store.truncateAfter(getTail());
+    appendEntries(35 - COMMITTED_COUNT, 2, payloadBytes + 50, 0);
+    entries.stream().filter(entry -> entry.header().startsSegment()).forEach(entry -> fixture.store
+        .saveCheckpoint(CapturedRaftSnapshot.of(createCheckpoint(entry.header().getTailBefore()))));
+    fixture.runAllTasks();
+
+    overwriteFiles(backup);
+    fixture.restartProcess();
+
+    List<String> expected = describeEntries(entries);
+    assertThat(fixture.readRange(1, entries.size())).as("the readable entries").isNotEqualTo(expected);
+    for (int repairCount = 0; !fixture.readRange(1, entries.size()).equals(expected); repairCount++) {
+      assertThat(repairCount).isLessThan(entries.size());
+      for (int index = 1; index <= entries.size(); index++) {
+        assertThat(expected).containsAll(fixture.readRange(index, entries.size()));
+      }
+      Entry damaged = entries.get(fixture.damagedEntries.getFirst().intValue() - 1);
+      fixture.damagedEntries.clear();
+      fixture.awaitCompletion(onDone -> fixture.store.repairEntries(List.of(damaged), onDone));
+    }
+    fixture.restartHost();
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(expected);
+  }
+
+  private void appendEntries(int count, long term, int payloadBytes, int extraSegmentStart) {
+    for (int index = 0; index < count; index++) {
+      boolean startsSegment = entries.size() == extraSegmentStart || extraSegmentStart == 0 && entries.size() % 10 == 0;
+      entries.add(StorageFixture.createEntry(getTail(), term, startsSegment, payloadBytes));
+      fixture.store.appendEntry(entries.getLast());
+    }
+    fixture.awaitCompletion(fixture.store::flush);
+  }
+
+  private LogTail getTail() {
+    return entries.isEmpty() ? LogTail.START : entries.getLast().header().getTailAfter();
+  }
+
+  private Map<Path, ByteBuffer> copySegments() {
+    Map<Path, ByteBuffer> contents = new TreeMap<>();
+    for (Path file : fixture.listFiles(".segment")) {
+      ByteBuffer stored = fixture.disk.readDurable(file).orElseThrow();
+      contents.put(file, ByteBuffer.allocate(stored.remaining()).put(stored).flip());
+    }
+    return contents;
+  }
+
+  private void overwriteFiles(Map<Path, ByteBuffer> contents) throws IOException {
+    for (Map.Entry<Path, ByteBuffer> content : contents.entrySet()) {
+      try (FileHandle file = fixture.disk.openFile(content.getKey(), FileSystem.OpenOption.CREATE)) {
+        file.truncate(0);
+        file.write(content.getValue(), 0);
+        file.flush();
+      }
+    }
+  }
+}
