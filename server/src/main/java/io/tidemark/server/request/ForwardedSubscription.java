@@ -25,6 +25,8 @@ final class ForwardedSubscription implements SubscriptionListener {
   private static final Duration OPEN_TIMEOUT = Duration.ofSeconds(3);
   private static final long QUOTA_RETRY_NANOS = Duration.ofMillis(100).toNanos();
 
+  private static final int METERED_WINDOW_BYTES = 1 << 20;
+
   private final EventLoopContext loop;
   private final MemoryQuota readQuota;
   private final Connection connection;
@@ -34,6 +36,12 @@ final class ForwardedSubscription implements SubscriptionListener {
   private MemoryQuota.@Nullable Reservation reservation;
   private long leaderEpochId;
   private boolean closed;
+  /** Whether a user's quota withholds credit. Otherwise the window of {@code upstream} is the only limit. */
+  private boolean metered;
+  private long creditBytes;
+  /** The delivered bytes that {@code upstream} still counts against its window. */
+  private long heldBytes;
+  private @Nullable Runnable onCredit;
 
   ForwardedSubscription(EventLoopContext loop, MemoryQuota readQuota, Connection connection,
       LogRequest.Subscribe request, Responder responder) {
@@ -42,6 +50,8 @@ final class ForwardedSubscription implements SubscriptionListener {
     this.connection = connection;
     this.request = request;
     this.responder = responder;
+    creditBytes = request.creditBytes();
+    metered = creditBytes == 0;
   }
 
   /** May be called from any thread, as may {@link #addCredit} and {@link #close}. */
@@ -54,10 +64,16 @@ final class ForwardedSubscription implements SubscriptionListener {
     });
   }
 
-  void addCredit(int creditBytes) {
+  /** A quota takes credit back by a negative {@code changeBytes}. */
+  void addCredit(int changeBytes) {
     loop.eventLoop().execute(() -> {
-      if (upstream != null) {
-        upstream.returnCredit(creditBytes);
+      creditBytes += changeBytes;
+      metered |= changeBytes < 0;
+      releaseWindow(metered ? heldBytes : Math.min(heldBytes, changeBytes));
+      Runnable waiting = onCredit;
+      if (waiting != null && creditBytes > 0) {
+        onCredit = null;
+        waiting.run();
       }
     });
   }
@@ -96,8 +112,17 @@ final class ForwardedSubscription implements SubscriptionListener {
   }
 
   @Override
+  public int getMaxWindowBytes() {
+    return metered ? METERED_WINDOW_BYTES : Integer.MAX_VALUE;
+  }
+
+  @Override
   public boolean admitRecords(int sizeBytes, Runnable onCapacity) {
     releaseReservation(); // Records that failed their checksum were admitted and not delivered.
+    if (metered && creditBytes <= 0) {
+      onCredit = onCapacity;
+      return false;
+    }
     reservation = readQuota.tryOverdraw(sizeBytes);
     if (reservation == null) {
       loop.eventLoop().schedule(QUOTA_RETRY_NANOS, onCapacity);
@@ -109,6 +134,11 @@ final class ForwardedSubscription implements SubscriptionListener {
   public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
     MemoryQuota.Reservation admitted = Objects.requireNonNull(reservation);
     reservation = null;
+    creditBytes -= batches.readableBytes();
+    heldBytes += batches.readableBytes();
+    if (metered) {
+      releaseWindow(heldBytes);
+    }
     admitted.watchProgress(connection::getSendProgress, connection::close);
     // A slice would keep the whole read buffer allocated.
     responder.respond(new ReadResponse.Records(visibleOffset, false, leaderEpochId),
@@ -118,6 +148,13 @@ final class ForwardedSubscription implements SubscriptionListener {
   @Override
   public void onFailure(TidemarkException exception) {
     responder.respond(exception.getFailure());
+  }
+
+  private void releaseWindow(long sizeBytes) {
+    if (upstream != null && sizeBytes > 0) {
+      heldBytes -= sizeBytes;
+      upstream.returnCredit(Math.toIntExact(sizeBytes));
+    }
   }
 
   private void releaseReservation() {
