@@ -16,7 +16,6 @@ import static io.tidemark.kafka.Requests.listOffsetsOf;
 import static io.tidemark.kafka.Requests.produceBatch;
 import static io.tidemark.kafka.Requests.sendHeartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -176,15 +175,20 @@ class SecurityTest {
   }
 
   @Test
-  void expectedToFailKeepsAnotherTeamOutOfAGroupThatReadsNoLog() throws IOException {
+  void separatesTeamsInGroupThatReadsNoLog() throws IOException {
     grantRight("worker", Right.CHECKPOINT, "workers-*");
+    grantRight("colleague", Right.CHECKPOINT, "workers-offsets");
     grantRight("stranger", Right.CHECKPOINT, "strangers-*");
     try (WireClient worker = connectWith(authority.issueUserCertificate("worker", VALIDITY));
+        WireClient colleague = connectWith(authority.issueUserCertificate("colleague", VALIDITY));
         WireClient stranger = connectWith(authority.issueUserCertificate("stranger", VALIDITY))) {
       stranger.call(createJoin("workers", "", log).setProtocolType("other"));
       JoinGroupResponseData joined = worker.call(createJoin("workers", "", log).setProtocolType("connect"));
 
-      assertThatThrownBy(() -> assertThat(joined.errorCode()).isZero()).isInstanceOf(AssertionError.class);
+      assertThat(joined.errorCode()).isZero();
+      assertThat(joined.members()).hasSize(1);
+      assertThat(colleague.<JoinGroupResponseData>call(createJoin("workers", "", log).setProtocolType("other"))
+          .errorCode()).isEqualTo(Errors.INCONSISTENT_GROUP_PROTOCOL.code());
     }
   }
 

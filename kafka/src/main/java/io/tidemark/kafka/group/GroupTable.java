@@ -1,6 +1,7 @@
 package io.tidemark.kafka.group;
 
 import io.tidemark.kafka.access.Caller;
+import io.tidemark.server.security.Actors;
 import io.tidemark.server.security.Permission;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
@@ -73,7 +74,20 @@ final class GroupTable {
             .filter(topic -> mayCheckpoint(subscriber.caller(), groupId, topic))));
   }
 
+  /**
+   * Decides whether two users belong to one team, where no subscription shows it, as with Connect's workers. A user in
+   * {@code admin-users} has no grants, so either may allow it.
+   */
+  private static boolean sharesLog(String groupId, Caller first, Caller second) {
+    return first.hasPermission(new Permission.SharedCheckpoint(groupId, Actors.getUserName(second.getActor())))
+        || second.hasPermission(new Permission.SharedCheckpoint(groupId, Actors.getUserName(first.getActor())));
+  }
+
   private static boolean sharesRights(String groupId, Group group, Group.Subscriber client) {
+    if (listReadTopics(groupId, group).findAny().isEmpty()
+        && !group.listSubscribers().allMatch(subscriber -> sharesLog(groupId, subscriber.caller(), client.caller()))) {
+      return false;
+    }
     return listReadTopics(groupId, group).allMatch(topic -> mayCheckpoint(client.caller(), groupId, topic))
         && group.listSubscribers().allMatch(subscriber -> client.topics().stream()
             .allMatch(topic -> mayCheckpoint(subscriber.caller(), groupId, topic)));

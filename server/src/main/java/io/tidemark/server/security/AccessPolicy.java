@@ -145,9 +145,12 @@ final class AccessPolicy {
       case Permission.ProxyOnly _ -> false;
       case Permission.Either either -> isGranted(user, either.first()) || isGranted(user, either.second());
       case Permission.Describe describe -> hasGrant(user, describe.logName(), _ -> true);
-      case Permission.AnyCheckpoint needed -> grants.values().stream().flatMap(Set::stream)
-          .anyMatch(grant -> grant.user().equals(user) && grant.right() == Right.CHECKPOINT
-              && Grant.matchesPattern(grant.consumerPattern(), needed.consumerName()));
+      case Permission.AnyCheckpoint needed -> !listCheckpointPatterns(user, needed.consumerName()).isEmpty();
+      case Permission.SharedCheckpoint needed -> {
+        List<String> otherPatterns = listCheckpointPatterns(needed.otherUser(), needed.consumerName());
+        yield listCheckpointPatterns(user, needed.consumerName()).stream().anyMatch(pattern -> otherPatterns.stream()
+            .anyMatch(other -> Grant.matchesPattern(pattern, other) || Grant.matchesPattern(other, pattern)));
+      }
       case Permission.LogRight needed -> hasGrant(user, needed.logName(), grant -> grant.right() == needed.right()
           && Grant.matchesPattern(grant.consumerPattern(), needed.consumerName()));
     };
@@ -168,6 +171,14 @@ final class AccessPolicy {
       }
     }
     return false;
+  }
+
+  /** Returns the patterns of the logs on which the user may move a consumer of that name. */
+  private List<String> listCheckpointPatterns(String user, String consumerName) {
+    return grants.values().stream().flatMap(Set::stream)
+        .filter(grant -> grant.user().equals(user) && grant.right() == Right.CHECKPOINT
+            && Grant.matchesPattern(grant.consumerPattern(), consumerName))
+        .map(Grant::logPattern).toList();
   }
 
   private boolean isAllowed(AccessRecord.Sender sender, AccessChange change) {

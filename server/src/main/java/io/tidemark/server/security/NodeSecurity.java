@@ -337,6 +337,8 @@ public final class NodeSecurity implements ConnectionGate {
           + " on log " + Names.quote(needed.logName()) + nextStep;
       case Permission.AnyCheckpoint needed -> "user " + user + " has no grant of the right 'checkpoint' for consumer "
           + Names.quote(needed.consumerName()) + " on any log" + nextStep;
+      case Permission.SharedCheckpoint needed -> "user " + user + " shares no log with user " + needed.otherUser()
+          + " on which both have the right 'checkpoint' for consumer " + Names.quote(needed.consumerName()) + nextStep;
       case Permission.ProxyOnly _ -> "only read proxies may send this request, not user " + user;
       default -> "only nodes may send this request, not user " + user;
     };

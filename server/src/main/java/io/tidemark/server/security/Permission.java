@@ -38,6 +38,9 @@ public sealed interface Permission {
   /** The right {@link Right#CHECKPOINT} for a consumer of this name on at least one log, which need not exist. */
   record AnyCheckpoint(String consumerName) implements Permission {}
 
+  /** Like {@link AnyCheckpoint}, on a log on which a grant gives {@code otherUser} that right too. */
+  record SharedCheckpoint(String consumerName, String otherUser) implements Permission {}
+
   /** Either of two permissions. A denial names the first. */
   record Either(Permission first, Permission second) implements Permission {}
 
