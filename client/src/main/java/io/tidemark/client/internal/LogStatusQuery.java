@@ -61,12 +61,15 @@ public final class LogStatusQuery {
     Response.Offsets offsets = confirmed ? (Response.Offsets) barrier : new Response.Offsets(0, 0);
     Optional<ReplicaStatus> leaderReport = reports.stream().filter(report -> confirmed && report.leaderId() != 0)
         .max(Comparator.comparingLong(ReplicaStatus::term));
-    long visibleOffset = getMaximum(reports, ReplicaStatus::visibleOffset, offsets.endOffset());
+    // A replica of another term may hold a history that the confirmed leader has replaced.
+    List<ReplicaStatus> currentReports = reports.stream()
+        .filter(report -> leaderReport.map(leader -> leader.term() == report.term()).orElse(true)).toList();
+    long visibleOffset = getMaximum(currentReports, ReplicaStatus::visibleOffset, offsets.endOffset());
     return new LogStatus(location.logId(), location.name(), confirmed,
         leaderReport.map(ReplicaStatus::leaderId).orElse(0),
         leaderReport.map(ReplicaStatus::term).orElse(getMaximum(reports, ReplicaStatus::term, 0)),
-        getMaximum(reports, ReplicaStatus::commitOffset, visibleOffset), visibleOffset,
-        getMaximum(reports, ReplicaStatus::floorOffset, offsets.floorOffset()), replicas);
+        getMaximum(currentReports, ReplicaStatus::commitOffset, visibleOffset), visibleOffset,
+        getMaximum(currentReports, ReplicaStatus::floorOffset, offsets.floorOffset()), replicas);
   }
 
   private static long getMaximum(List<ReplicaStatus> reports, ToLongFunction<ReplicaStatus> field, long minimum) {

@@ -70,7 +70,8 @@ public final class MembershipChange {
       long copiedPosition = findReport(learnerId).map(report -> report.progress().bytePosition()).orElse(0L);
       remainingBytes += log.getTail().bytePosition() - Math.max(firstPosition, copiedPosition);
     }
-    return new MembershipStatus(memberships.getCommitted(), remainingBytes, isInProgress() ? waitingFor : "");
+    return new MembershipStatus(memberships.getCommitted(), remainingBytes, isInProgress() ? waitingFor : "",
+        Optional.empty());
   }
 
   /** Keeps the voter sets from growing until {@link #onManifestSettled}, since a snapshot was counted against them. */
