@@ -203,7 +203,8 @@ public final class Replica {
         watermarks.getDurable().position().endOffset(), watermarks.getCommit().position().endOffset(),
         watermarks.getVisible().getOffset(), watermarks.getFloor().offset(), LocalFloor.of(raft.getSegments()).offset(),
         raft.getTail().bytePosition() - first.bytePosition(), problem.isEmpty() ? describeWait() : problem,
-        raft.getMembershipStatus().withLast(raft.getMembership()), Optional.of(raft.getTail().position()), watermarks.getDurable().getIndex(),
+        raft.getMembershipStatus().withLast(raft.getMembership()), Optional.of(raft.getTail().position()),
+        watermarks.getDurable().getIndex(),
         watermarks.getCommit().getIndex(), listSilentFollowers(),
         getRetention().findArchive().map(archive -> archive.archived().offset()), watermarks.getLocalFloor().offset());
   }

@@ -2,11 +2,14 @@ package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -34,6 +37,29 @@ class LaterVotersTest extends RestoreScenario {
     assertThat(response).isInstanceOfSatisfying(Failure.class,
         failure -> assertThat(failure.message()).contains("holds more, up to offset 2", "[6, 7, 8, 9, 10]"));
     assertThat(cluster.getNode(1).isActive(log.logId())).isFalse();
+  }
+
+  /** The intact voters' campaigns are lost at first, so that only the survey can reveal their copies. */
+  @Test
+  void emptiedFoundersElectNoEmptyCatalog() {
+    startCluster(3, 5);
+    Response.LogLocation metadataLog = resolveLog("tidemark.metadata");
+    moveLog(metadataLog, FOUNDER_IDS);
+    appendValue(createLog("payments"), "acknowledged");
+    List<Integer> emptiedIds = List.of(1, 2, 3);
+    emptiedIds.forEach(nodeId -> cluster.getNode(nodeId).eraseDisk());
+    emptiedIds.forEach(nodeId -> cluster.getNode(nodeId).start());
+    cluster.runFor(Duration.ofSeconds(5));
+    MessageRule lostCampaigns = cluster.getNetwork().addRule(frame -> frame.senderId() > 3
+        && frame.findConsensusBody(metadataLog.logId(), ConsensusMessage.PreVoteRequest.class).isPresent());
+
+    trustDisks(metadataLog, emptiedIds);
+    cluster.runFor(Duration.ofSeconds(3));
+    lostCampaigns.remove();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(resolveLog("payments").name()).isEqualTo("payments");
+    assertThat(cluster.getNodes()).allMatch(node -> node.isActive(metadataLog.logId()));
   }
 
   /** Returns the log with its later voters, of which only nodes 6 and 7 have kept their disks and run. */
