@@ -7,8 +7,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The keys of one instance of a log: one log id under one setting of {@code archive-uri}. Numbers are padded, so that
- * names sort in their order.
+ * The keys of one instance of a log: one history of one log id under one setting of {@code archive-uri}. Numbers are
+ * padded, so that names sort in their order.
  */
 public record ArchiveKeys(String logName, String instance) {
   private static final Pattern NUMBERED_NAME = Pattern.compile("([0-8]\\d{18})-([0-8]\\d{18})(-.*)?");
@@ -30,11 +30,14 @@ public record ArchiveKeys(String logName, String instance) {
     return String.format(Locale.ROOT, "%019d-%019d", first, second);
   }
 
-  /** Returns whether both are instances of one log, whose {@code archive-uri} was set again for this one. */
-  boolean isLaterEpochOf(ArchiveKeys other) {
-    int epochStart = instance.lastIndexOf('-') + 1;
-    return other.instance.lastIndexOf('-') + 1 == epochStart && instance.regionMatches(0, other.instance, 0, epochStart)
-        && Long.parseLong(instance.substring(epochStart)) > Long.parseLong(other.instance.substring(epochStart));
+  /** Returns the id of the log that wrote this instance. */
+  long getLogId() {
+    return Long.parseLong(instance.substring(getClusterId().length() + 1, instance.lastIndexOf('-')));
+  }
+
+  /** Returns the id of the cluster that wrote this instance. */
+  public String getClusterId() {
+    return instance.replaceFirst("-\\d+-\\d+$", "");
   }
 
   /** Returns the directory of entries and index nodes, named by their last index and the uploading leader's term. */
@@ -64,12 +67,17 @@ public record ArchiveKeys(String logName, String instance) {
 
   /** Returns whether the cluster {@code clusterId} wrote this instance. */
   public boolean isOfCluster(String clusterId) {
-    return instance.matches(Pattern.quote(clusterId) + "-\\d+-\\d+");
+    return getClusterId().equals(clusterId);
   }
 
   /** Returns the key of the {@link Retirement}. */
   String getRetirementKey() {
     return getDirectory() + "retired";
+  }
+
+  /** Returns the key of the object by which that generation of the log states that it has left this archive. */
+  public String formatEndKey(long generationId) {
+    return getDirectory() + "ended-" + Long.toHexString(generationId);
   }
 
   /** {@code attemptId} is random, so that a late write of a failed attempt replaces nothing. */

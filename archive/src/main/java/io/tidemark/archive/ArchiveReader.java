@@ -6,15 +6,12 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.state.DataEntries;
-import io.tidemark.protocol.Names;
 import io.tidemark.protocol.record.RecordCursor;
-import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /** Reads an archive without a cluster. Its methods block, and throw {@link ArchiveException}. */
 public final class ArchiveReader {
@@ -38,41 +35,15 @@ public final class ArchiveReader {
         .flatMap(instance -> findManifest(new ArchiveKeys(logName, instance)).stream()).toList();
   }
 
-  /**
-   * Returns the newest manifest of {@code instance}. If that is empty, it selects the only instance that no other one
-   * continues from its end. Deleted logs count only if there are no others.
-   *
-   * @throws IllegalArgumentException if there is no such instance, or more than one
-   */
+  /** Selects as an {@link InstanceSelector} does. {@code instance} may be empty. */
   public Manifest selectManifest(String logName, String instance) {
-    return selectManifest(List.of(logName), instance);
+    return new InstanceSelector(this, instance.isEmpty() ? List.of() : List.of(instance)).selectManifest(logName);
   }
 
-  /** Like {@link #selectManifest(String, String)}, among the instances of all {@code logNames}. */
-  public Manifest selectManifest(List<String> logNames, String instance) {
-    String logName = logNames.getFirst();
-    List<Manifest> all = logNames.stream().flatMap(name -> listManifests(name).stream()).toList();
-    List<Manifest> candidates = instance.isEmpty()
-        ? selectLatest(all)
-        : all.stream().filter(manifest -> manifest.keys().instance().equals(instance)).toList();
-    if (candidates.size() == 1) {
-      return candidates.getFirst();
-    }
-    String subject = "the archive at " + store.getUri();
-    throw new IllegalArgumentException(all.isEmpty()
-        ? subject + " has no log " + Names.quote(logName)
-        : "pass --instance with one of the instances of log " + Names.quote(logName) + " in " + subject + ": "
-            + all.stream()
-                .map(manifest -> manifest.keys().instance() + " (end offset " + manifest.getRange().endOffset()
-                    + (manifest.deleted() ? ", deleted " : ", written ") + Instant.ofEpochMilli(manifest.timeMillis())
-                    + ")")
-                .collect(Collectors.joining(", ")));
-  }
-
-  /** Returns whether every instance of {@code logNames} that no other one continues has been deleted. */
-  public boolean isDeleted(List<String> logNames) {
-    return selectLatest(logNames.stream().flatMap(name -> listManifests(name).stream()).toList()).stream()
-        .anyMatch(Manifest::deleted);
+  /** Returns whether the log was deleted, or went on without this archive. */
+  public boolean isClosed(Manifest manifest) {
+    return manifest.deleted() || manifest.writer().flatMap(writer -> awaitResult(ArchiveException
+        .recoverMissing(store.readObject(manifest.keys().formatEndKey(writer.generationId()), 0, 1)))).isPresent();
   }
 
   /** Passes the entries from the one with {@code fromOffset} on to {@code visitor}, until it returns false. */
@@ -106,6 +77,12 @@ public final class ArchiveReader {
     return awaitResult(Manifest.readNewest(store, keys));
   }
 
+  /** Returns the key of the pin on the instance from which this one was forked or restored. */
+  Optional<String> findPinKey(Manifest manifest) {
+    return awaitResult(Pins.findOwnKey(store, manifest.keys(), manifest.writer().map(ManifestWriter::pinKey).orElse(""),
+        manifest.descriptor()));
+  }
+
   /** The result is also empty if the point was removed after a drill, or is in an earlier {@code archive-uri}. */
   Optional<RestorePoint> findRestorePoint(Manifest manifest) {
     return manifest.descriptor().isRestored()
@@ -133,6 +110,15 @@ public final class ArchiveReader {
     long lastIndex = manifest.getRange().lastIndex();
     return readCheckpointAt(manifest, awaitResult(createTree(manifest)
         .readObjectNode(range -> range.endOffset() > offset || range.lastIndex() == lastIndex)).checkpointIndex());
+  }
+
+  /** Returns the instance that stored the segment of {@link #readCheckpoint}. */
+  ArchiveKeys findSegmentWriter(Manifest manifest, long offset) {
+    long lastIndex = manifest.getRange().lastIndex();
+    List<String> segments = List.of(awaitResult(createTree(manifest)
+        .findPath(range -> range.endOffset() > offset || range.lastIndex() == lastIndex, 1)).getLast().slice().key()
+        .split("/", -1));
+    return new ArchiveKeys(segments.get(0), segments.get(1));
   }
 
   RaftSnapshot readCheckpointAt(Manifest manifest, long index) {
@@ -166,16 +152,5 @@ public final class ArchiveReader {
 
   private ArchiveTree createTree(Manifest manifest) {
     return new ArchiveTree(store, cache, manifest.roots());
-  }
-
-  private List<Manifest> selectLatest(List<Manifest> all) {
-    List<Manifest> latest =
-        all.stream().filter(manifest -> all.stream().noneMatch(other -> continuesFrom(other, manifest))).toList();
-    List<Manifest> existing = latest.stream().filter(manifest -> !manifest.deleted()).toList();
-    return existing.isEmpty() ? latest : existing;
-  }
-
-  private boolean continuesFrom(Manifest restored, Manifest source) {
-    return restored.keys().isLaterEpochOf(source.keys()) || isRestoredFromEnd(restored, source);
   }
 }

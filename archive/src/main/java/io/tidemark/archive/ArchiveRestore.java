@@ -39,7 +39,9 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     ArchiveReader.awaitResult(store.putObject(temporaryKey, List.of(new byte[1])));
     try {
       ArchiveRestore restore =
-          storePoint(reader, reader.findManifest(source).orElseThrow(), toOffset, request, attemptId, timeMillis);
+          storePoint(reader, reader.findManifest(source).orElseThrow(
+              () -> new IllegalArgumentException("instance " + source.instance() + " was retired")), toOffset, request,
+              attemptId, timeMillis);
       if (ArchiveReader.awaitResult(ArchiveException.recoverMissing(store.readObject(temporaryKey, 0, 1))).isEmpty()) {
         removeOrigin(reader, restore.settings);
         throw new ArchiveException(ArchiveException.Kind.UNAVAILABLE, store.getUri(), temporaryKey, "the restore took "

@@ -1,6 +1,5 @@
 package io.tidemark.archive;
 
-import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.ArchiveState;
@@ -28,12 +27,7 @@ public final class GarbageCollector {
    *        have written objects here too
    */
   public record Input(ArchiveTree tree, ArchiveState archive, String manifestName, LongPredicate isOwnTerm,
-      LogDescriptor descriptor, long timeMillis) {
-    /** An archive that was set later refers to no other instance. */
-    private boolean isRestored() {
-      return archive.epoch() == 0 && descriptor.isRestored();
-    }
-  }
+      LogDescriptor descriptor, long timeMillis) {}
 
   private final ObjectStore store;
   private final ArchiveKeys keys;
@@ -54,8 +48,8 @@ public final class GarbageCollector {
     return pins.listPins(input.timeMillis()).thenCompose(names -> pins.findPinnedIndex(names, input.descriptor())
         .thenCompose(pinnedIndex -> deleteOrphans(input, pinnedIndex)
             .thenCompose(_ -> deleteExpired(input, keys, pinnedIndex)))
-        .thenCompose(_ -> names.isEmpty() && input.isRestored()
-            ? ArchiveException.recoverMissing(RestorePoint.resolveKey(store, input.descriptor()))
+        .thenCompose(_ -> names.isEmpty()
+            ? Pins.findOwnKey(store, keys, input.archive().pinKey(), input.descriptor())
                 .thenCompose(pointKey -> sweepSources(input, pointKey))
             : CompletableFuture.completedFuture(null)))
         .thenCompose(_ -> deleteNames(keys.getManifestDirectory(), 0,

@@ -2,10 +2,12 @@ package io.tidemark.archive;
 
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -17,14 +19,53 @@ import java.util.concurrent.CompletableFuture;
  * @param floorOffset the log's floor when the manifest was written, which the archived entries may not have reached
  * @param snapshotIds the archived stored snapshots; one that was replaced before its upload is not among them
  * @param deleted whether the entries include the deletion of the log
+ * @param writer absent before format 4
  */
 public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveRef> roots, long floorOffset,
-    List<Long> snapshotIds, long timeMillis, ArchivedAccess access, boolean deleted) {
+    List<Long> snapshotIds, long timeMillis, ArchivedAccess access, boolean deleted, Optional<ManifestWriter> writer) {
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
 
   /** Returns the newest manifest of an instance, if it has one. */
   public static CompletableFuture<Optional<Manifest>> readNewest(ObjectStore store, ArchiveKeys keys) {
     return readNewest(store, keys, "");
+  }
+
+  /** Returns the newest manifests of the other instances of that log name, without the damaged ones. */
+  public static CompletableFuture<List<Manifest>> readOthers(ObjectStore store, ArchiveKeys keys) {
+    List<Manifest> manifests = new ArrayList<>();
+    return store.listNames(keys.logName() + "/", "", Integer.MAX_VALUE)
+        .thenCompose(instances -> Futures.runInSequence(
+            instances.stream().filter(instance -> !instance.equals(keys.instance())).toList(),
+            instance -> readNewest(store, new ArchiveKeys(keys.logName(), instance))
+                .exceptionallyCompose(error -> ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(error))
+                .thenAccept(found -> found.ifPresent(manifests::add))))
+        .thenApply(_ -> manifests);
+  }
+
+  /** Returns whether a restore would select the manifest {@code name} of this instance. */
+  public CompletableFuture<Boolean> isNewest(ObjectStore store, String name) {
+    return store.listNames(keys.getManifestDirectory(), name, Integer.MAX_VALUE)
+        .thenApply(names -> ArchiveKeys.parseNames(names).isEmpty());
+  }
+
+  /** The high half of a generation id is its time in seconds, which must do for a manifest of format 3. */
+  public boolean isOfGeneration(long generationId) {
+    return writer.map(known -> known.generationId() == generationId)
+        .orElse(generationId >>> Integer.SIZE <= timeMillis / 1000);
+  }
+
+  public ManifestWriter.ManifestId getId() {
+    return new ManifestWriter.ManifestId(keys.instance(), getRange().lastIndex(), timeMillis);
+  }
+
+  public List<ManifestWriter.ManifestId> listReplaced() {
+    return writer.map(ManifestWriter::replaced).orElse(List.of());
+  }
+
+  public CompletableFuture<Entry> readLastEntry(ObjectStore store, SliceCache cache) {
+    return new ArchiveTree(store, cache, roots).readFromIndex(getRange().lastIndex()).thenApply(List::getFirst);
   }
 
   public CompletableFuture<Void> putManifest(ObjectStore store, String name) {

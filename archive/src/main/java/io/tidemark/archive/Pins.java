@@ -1,11 +1,13 @@
 package io.tidemark.archive;
 
+import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.model.ArchiveRef;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -41,6 +43,18 @@ public final class Pins {
   /** Returns the key of a pin that protects all objects of {@code source}, for {@link #TEMPORARY_PIN_TIMEOUT}. */
   static String formatTemporaryKey(ArchiveKeys source, long timeMillis, long id) {
     return formatKey(source, TEMPORARY_INDEX, timeMillis / 1000, id);
+  }
+
+  /**
+   * Returns the key of the pin that the instance {@code keys} has on another. An archive that was set later has none.
+   *
+   * @param forkPinKey its pin if it is a fork, or else empty
+   */
+  static CompletableFuture<Optional<String>> findOwnKey(ObjectStore store, ArchiveKeys keys, String forkPinKey,
+      LogDescriptor descriptor) {
+    return forkPinKey.isEmpty() && descriptor.isRestored() && keys.instance().endsWith("-0")
+        ? ArchiveException.recoverMissing(RestorePoint.resolveKey(store, descriptor))
+        : CompletableFuture.completedFuture(Optional.of(forkPinKey).filter(key -> !key.isEmpty()));
   }
 
   /** Returns the pins of an instance. It deletes the expired ones, which it still returns. */

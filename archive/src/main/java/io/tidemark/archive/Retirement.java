@@ -2,6 +2,7 @@ package io.tidemark.archive;
 
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.codec.Codec;
 import java.util.List;
 import java.util.Optional;
@@ -11,10 +12,17 @@ import java.util.concurrent.CompletableFuture;
  * An operator's statement that an instance will never run again. The only log that was restored from it then deletes
  * its expired objects.
  *
- * @param pointKey the {@link RestorePoint} from which the retired instance was itself restored
+ * @param pointKey the pin of the retired instance on the one from which it was itself restored or forked
+ * @param descriptor the one by which its entries are replayed; absent before format 4
  */
-public record Retirement(Optional<String> pointKey) {
+public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> descriptor) {
   private static final Codec<Retirement> CODEC = Codec.of(Retirement.class);
+
+  /** Returns whether an operator has retired the instance. */
+  public static CompletableFuture<Boolean> isRetired(ObjectStore store, ArchiveKeys keys) {
+    return ArchiveException.recoverMissing(store.readObject(keys.getRetirementKey(), 0, 1))
+        .thenApply(Optional::isPresent);
+  }
 
   /** Returns whether a log that was restored from {@code source} has stored a manifest. Blocks. */
   public static boolean hasSuccessor(ArchiveReader reader, ArchiveKeys source) {
@@ -28,16 +36,35 @@ public record Retirement(Optional<String> pointKey) {
         .anyMatch(other -> !other.deleted() && reader.isRestoredFromEnd(other, source));
   }
 
-  /** Stores the statement and removes the manifests, so that nothing more is restored from the instance. Blocks. */
+  /**
+   * Stores the statement and removes the manifests, so that nothing more is restored from the instance. If no other one
+   * refers to it, as after a drill, its own pin is removed too. Blocks.
+   */
   public static void retireInstance(ArchiveReader reader, Manifest source) {
     ObjectStore store = reader.getStore();
     ArchiveKeys keys = source.keys();
-    Optional<String> pointKey = reader.findRestorePoint(source)
-        .map(_ -> ArchiveReader.awaitResult(RestorePoint.resolveKey(store, source.descriptor())));
-    ArchiveReader.awaitResult(SealedObjects.putValue(store, keys.getRetirementKey(), CODEC, new Retirement(pointKey))
+    Optional<String> pointKey = reader.findPinKey(source);
+    ArchiveReader.awaitResult(SealedObjects.putValue(store, keys.getRetirementKey(), CODEC,
+        new Retirement(pointKey, Optional.of(source.descriptor())))
         .thenCompose(_ -> store.listNames(keys.getManifestDirectory(), "", Integer.MAX_VALUE))
         .thenCompose(
             names -> Futures.runInSequence(names, name -> store.deleteObject(keys.getManifestDirectory() + name))));
+    // A restore that stores its pin after this listing finds no manifest.
+    if (listPinKeys(reader, keys).isEmpty()) {
+      pointKey.ifPresent(key -> ArchiveReader.awaitResult(store.deleteObject(key)));
+    }
+  }
+
+  static Optional<LogDescriptor> findDescriptor(ArchiveReader reader, ArchiveKeys keys) {
+    return ArchiveReader.awaitResult(
+        ArchiveException.recoverMissing(SealedObjects.readValue(reader.getStore(), keys.getRetirementKey(), CODEC)))
+        .flatMap(Retirement::descriptor);
+  }
+
+  /** Returns the pins on {@code source}. Blocks. */
+  public static List<String> listPinKeys(ArchiveReader reader, ArchiveKeys source) {
+    return ArchiveReader.awaitResult(reader.getStore().listNames(source.getRestoreDirectory(), "", Integer.MAX_VALUE))
+        .stream().map(name -> source.getRestoreDirectory() + name).toList();
   }
 
   /**

@@ -4,6 +4,7 @@ import io.tidemark.api.Results;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
@@ -23,7 +24,6 @@ import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogSettings;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -55,8 +55,7 @@ public final class RestoreCommands {
         description = "Replaces an archived log setting, such as max-bytes on smaller disks. Repeatable.")
     private List<String> assignments = new ArrayList<>();
 
-    /** Returns the manifest of the log or its first partition. */
-    final Manifest restoreLog(TidemarkClient client, ArchiveReader reader, String logName, long toOffset) {
+    final void restoreLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests, long toOffset) {
       Map<String, String> changes = parseAssignments(assignments);
       if (changes.containsKey("archive-uri") || changes.containsKey("archive-origin")) {
         throw createUsageError("--set cannot change archive-uri or archive-origin of a restored log");
@@ -65,7 +64,6 @@ public final class RestoreCommands {
       Identity identity = client.getAccess().listAccess().identity();
       String actor = identity.kind() == Identity.Kind.UNRESTRICTED ? ClientOptions.builder().build().getActor()
           : identity.getActor();
-      List<Manifest> manifests = selectPartitions(reader, logName);
       int partitionCount = manifests.getFirst().descriptor().partitionCount();
       if (partitionCount > 0 && toOffset != Long.MAX_VALUE) {
         throw createUsageError("--to does not apply to a partitioned log");
@@ -75,7 +73,6 @@ public final class RestoreCommands {
       for (int index = 0; index < restores.size(); index++) {
         printRestore(manifests.get(index).keys(), restores.get(index));
       }
-      return manifests.getFirst();
     }
 
     /** Removes its pins if the log was certainly not created, since they would stop deletions for good. */
@@ -111,21 +108,6 @@ public final class RestoreCommands {
       }
     }
 
-    /** Returns the manifest of an unpartitioned log, or those of all partitions, whose log ids are consecutive. */
-    private List<Manifest> selectPartitions(ArchiveReader reader, String logName) {
-      Manifest first = reader.selectManifest(listFirstNames(logName), archive.getInstance());
-      List<Manifest> manifests = new ArrayList<>(List.of(first));
-      while (manifests.size() < first.descriptor().partitionCount()) {
-        String name = Partitions.formatName(logName, manifests.size());
-        long logId = first.descriptor().logId() + manifests.size();
-        manifests.add(reader.listManifests(name).stream().filter(manifest -> manifest.descriptor().logId() == logId)
-            .max(Comparator.comparingLong(manifest -> manifest.getRange().lastIndex()))
-            .orElseThrow(
-                () -> new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive lacks partition " + name)));
-      }
-      return manifests;
-    }
-
     private void printRestore(ArchiveKeys source, ArchiveRestore restore) {
       getOutput().printResult(
           Results.createLogResult(source.logName()).put("restored", true).put("instance", source.instance())
@@ -138,11 +120,6 @@ public final class RestoreCommands {
                   .map(name -> "\nEvicted consumer " + name + ", whose records a later cut has deleted.")
                   .collect(Collectors.joining()));
       getOutput().flush();
-    }
-
-    /** Returns the names under which a log or its first partition is archived. */
-    static List<String> listFirstNames(String logName) {
-      return List.of(logName, Partitions.formatName(logName, 0));
     }
 
     static Set<String> listExistingNames(TidemarkClient client) {
@@ -167,9 +144,12 @@ public final class RestoreCommands {
         throw new CommandFailure(ErrorCode.LOG_EXISTS.name(),
             "log '" + logName + "' exists; delete it, or restore into another cluster");
       }
-      archive.useArchive(
-          reader -> new AccessRestorer(client, reader, getOutput())
-              .restoreLogAccess(restoreLog(client, reader, Names.requireValidLogName("log name", logName), toOffset)));
+      archive.useArchive(reader -> {
+        List<Manifest> manifests =
+            archive.createSelector(reader).selectPartitions(Names.requireValidLogName("log name", logName));
+        restoreLog(client, reader, manifests, toOffset);
+        new AccessRestorer(client, reader, getOutput()).restoreLogAccess(manifests.getFirst());
+      });
     }
   }
 
@@ -180,30 +160,40 @@ public final class RestoreCommands {
     @Override
     protected void run(TidemarkClient client) {
       archive.useArchive(reader -> {
-        List<String> names = selectLogNames(listExistingNames(client), reader);
+        List<List<Manifest>> logs = selectLogs(listExistingNames(client), reader);
         // A repetition skips the logs that exist, so their grants and tokens come first.
-        new AccessRestorer(client, reader, getOutput()).restoreSiteAccess(names.stream()
-            .map(name -> reader.selectManifest(listFirstNames(name), archive.getInstance())).toList());
-        names.forEach(name -> restoreLog(client, reader, name, Long.MAX_VALUE));
+        new AccessRestorer(client, reader, getOutput()).restoreSiteAccess(logs.stream().map(List::getFirst).toList());
+        logs.forEach(manifests -> restoreLog(client, reader, manifests, Long.MAX_VALUE));
       });
     }
 
-    /** Prints the logs that it omits. */
-    private List<String> selectLogNames(Set<String> existingNames, ArchiveReader reader) {
-      List<String> names = new ArrayList<>();
-      archive.listManifests(reader, reader.listLogNames()).stream()
+    /** Returns the manifests of each log's partitions, and prints the logs that it omits. */
+    private List<List<Manifest>> selectLogs(Set<String> existingNames, ArchiveReader reader) {
+      InstanceSelector selector = archive.createSelector(reader);
+      List<List<Manifest>> logs = new ArrayList<>();
+      archive.listManifests(selector, reader.listLogNames()).stream()
           .map(manifest -> Partitions.getLogName(manifest.keys().logName())).distinct().forEach(name -> {
+            List<Manifest> candidates = selector.listCandidates(name);
             if (existingNames.contains(name)) {
               getOutput().printResult(Results.createLogResult(name).put("restored", false),
                   "Skipped log " + name + ", which exists.");
-            } else if (archive.getInstance().isEmpty() && reader.isDeleted(listFirstNames(name))) {
-              getOutput().printResult(Results.createLogResult(name).put("restored", false).put("deleted", true),
-                  "Skipped log " + name + ", which was deleted; 'log restore' brings it back.");
+            } else if (!candidates.isEmpty()
+                && candidates.stream().allMatch(manifest -> reader.isClosed(manifest) && !selector.isNamed(manifest))) {
+              printClosedLog(name, candidates.stream().allMatch(Manifest::deleted));
             } else {
-              names.add(name);
+              logs.add(selector.selectPartitions(name));
             }
           });
-      return names;
+      return logs;
+    }
+
+    private void printClosedLog(String name, boolean isDeleted) {
+      getOutput().printResult(
+          Results.createLogResult(name).put("restored", false).put(isDeleted ? "deleted" : "archive_removed", true),
+          "Skipped log " + name + (isDeleted
+              ? ", which was deleted; 'log restore' brings it back."
+              : ", whose archive-uri was removed or changed; 'log restore' restores the records before that, and "
+                  + "reuses the offsets of later ones."));
     }
   }
 }

@@ -1,11 +1,13 @@
 package io.tidemark.cli.command;
 
 import io.tidemark.archive.ArchiveReader;
+import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStores;
 import io.tidemark.archive.store.S3Options;
 import io.tidemark.protocol.ErrorCode;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import picocli.CommandLine.Option;
@@ -24,8 +26,9 @@ public final class ArchiveOptions {
   private String region = "";
 
   @Option(names = "--instance", paramLabel = "NAME",
-      description = "Selects among several logs that have had the same name, which the error without it lists.")
-  private String instance = "";
+      description = "Selects among several copies of a log, which the error without it lists: the name of an instance, "
+          + "or a cluster id or a site for all its logs. Repeatable.")
+  private List<String> instances = new ArrayList<>();
 
   /** Runs {@code action} with a reader that is closed afterwards. */
   public void useArchive(Consumer<ArchiveReader> action) {
@@ -38,15 +41,18 @@ public final class ArchiveOptions {
     }
   }
 
-  /** Returns the value of {@code --instance}, or the empty string. */
-  public String getInstance() {
-    return instance;
+  /** Returns whether {@code --instance} was given. */
+  public boolean hasSelectors() {
+    return !instances.isEmpty();
+  }
+
+  public InstanceSelector createSelector(ArchiveReader reader) {
+    return new InstanceSelector(reader, instances);
   }
 
   /** Returns the newest manifest of each selected instance of each log, and fails if there is none. */
-  public List<Manifest> listManifests(ArchiveReader reader, List<String> logNames) {
-    List<Manifest> manifests = logNames.stream().flatMap(name -> reader.listManifests(name).stream())
-        .filter(manifest -> instance.isEmpty() || manifest.keys().instance().equals(instance)).toList();
+  public List<Manifest> listManifests(InstanceSelector selector, List<String> logNames) {
+    List<Manifest> manifests = logNames.stream().flatMap(name -> selector.listManifests(name).stream()).toList();
     if (manifests.isEmpty()) {
       throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive at " + uri + " has no matching log");
     }

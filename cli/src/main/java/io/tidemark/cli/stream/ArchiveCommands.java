@@ -4,6 +4,7 @@ import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveVerifier;
+import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
 import io.tidemark.cli.command.ArchiveOptions;
@@ -43,7 +44,7 @@ public final class ArchiveCommands {
     @Override
     protected void run() {
       archive.useArchive(reader -> {
-        for (Manifest manifest : archive.listManifests(reader,
+        for (Manifest manifest : archive.listManifests(archive.createSelector(reader),
             logName == null ? reader.listLogNames() : List.of(logName))) {
           ArchiveVerifier.Report report = ArchiveVerifier.verifyInstance(reader, manifest);
           getOutput().printResult(JsonObject.fromRecord(report).put("valid", true),
@@ -87,7 +88,7 @@ public final class ArchiveCommands {
       var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
       var matcher = new RecordMatcher(filter.getFilter());
       archive.useArchive(reader -> {
-        Manifest manifest = reader.selectManifest(logName, archive.getInstance());
+        Manifest manifest = archive.createSelector(reader).selectManifest(logName);
         long startOffset = Objects.requireNonNullElse(fromOffset, manifest.floorOffset());
         long endOffset = manifest.getRange().endOffset();
         if (startOffset < manifest.floorOffset() || startOffset > endOffset) {
@@ -115,7 +116,7 @@ public final class ArchiveCommands {
     private String clusterId = "";
 
     @Option(names = "--force", description = "Also retire an instance that no existing log was restored from up to "
-        + "its end. Its other records can never be read again.")
+        + "its end, and with --instance one without any, such as a drill. Its other records can never be read again.")
     private boolean force;
 
     @Mixin
@@ -124,8 +125,10 @@ public final class ArchiveCommands {
     @Override
     protected void run() {
       archive.useArchive(reader -> {
-        List<Manifest> sources = archive.listManifests(reader, reader.listLogNames()).stream()
-            .filter(source -> source.keys().isOfCluster(clusterId) && Retirement.hasSuccessor(reader, source.keys()))
+        InstanceSelector selector = archive.createSelector(reader);
+        List<Manifest> sources = archive.listManifests(selector, reader.listLogNames()).stream()
+            .filter(source -> source.keys().isOfCluster(clusterId)
+                && (archive.hasSelectors() && force || Retirement.hasSuccessor(reader, source.keys())))
             .toList();
         if (sources.isEmpty()) {
           throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive has no instance of cluster "
@@ -136,9 +139,14 @@ public final class ArchiveCommands {
         }
         for (Manifest source : sources) {
           Retirement.retireInstance(reader, source);
+          List<String> pinKeys = Retirement.listPinKeys(reader, source.keys());
           getOutput().printResult(
-              Results.createLogResult(source.keys().logName()).put("instance", source.keys().instance()),
-              "Retired instance " + source.keys().instance() + " of log " + source.keys().logName() + ".");
+              Results.createLogResult(source.keys().logName()).put("instance", source.keys().instance()).put("pins",
+                  pinKeys),
+              "Retired instance " + source.keys().instance() + " of log " + source.keys().logName() + "."
+                  + (pinKeys.size() > 1
+                      ? " Its objects stay until only one of these pins is left: " + String.join(", ", pinKeys)
+                      : ""));
         }
       });
     }

@@ -95,4 +95,11 @@ public record EntryHeader(EntryType type, boolean startsSegment, long index, lon
   private static int computeCrc(ByteBuf buffer, int start) {
     return Checksums.computeCrc(buffer, start + Integer.BYTES, BYTES - Integer.BYTES);
   }
+
+  /** Returns the header that a command without a payload would have directly after {@code tail}. */
+  public static EntryHeader createAfter(LogTail tail, long timeMillis) {
+    long term = tail.position().term();
+    return new EntryHeader(EntryType.CLIENT_COMMAND, false, tail.getIndex() + 1, term, term, tail.getEndOffset(), 0,
+        tail.bytePosition(), timeMillis, 0);
+  }
 }

@@ -59,6 +59,11 @@ public record LogDescriptor(long logId, String name, Membership membership, LogS
     return partitionCount > 1 && Partitions.findIndex(name).orElse(0) > 0;
   }
 
+  public LogDescriptor withLogId(long newLogId) {
+    return new LogDescriptor(newLogId, name, membership, initialSettings, initialBudgetBytes, firstOffset,
+        partitionCount);
+  }
+
   public LogDescriptor withMembership(Membership newMembership) {
     return new LogDescriptor(logId, name, newMembership, initialSettings, initialBudgetBytes, firstOffset,
         partitionCount);

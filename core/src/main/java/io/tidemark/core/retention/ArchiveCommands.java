@@ -17,12 +17,18 @@ import java.util.stream.Stream;
 
 /** Applies the commands that concern the archive. No other code moves the archived point or the local floor. */
 record ArchiveCommands(RetentionData data, EntryHeader entry) {
-  Response commitArchive(LeaderCommand.CommitArchive command) {
-    ArchiveState archive = requireEpoch(command.epoch());
-    if (archive.archived().index() != command.previousIndex()) {
-      throw new RefusedException(ErrorCode.CONDITION_FAILED,
-          "the archive ends at index " + archive.archived().index() + ", not at " + command.previousIndex());
-    }
+  Response applyCommand(LeaderCommand.UploadCommand command) {
+    return switch (command) {
+      case LeaderCommand.CommitArchive commit -> commitArchive(commit);
+      case LeaderCommand.RecordArchiveProblem problem -> recordProblem(problem);
+      case LeaderCommand.IdentifyArchiveStore identify -> identifyStore(identify);
+      case LeaderCommand.ForkArchive fork -> forkArchive(fork);
+      case LeaderCommand.SkipDeletedRecords skip -> skipDeletedRecords(skip);
+    };
+  }
+
+  private Response commitArchive(LeaderCommand.CommitArchive command) {
+    ArchiveState archive = requireEnd(command.epoch(), command.previousIndex());
     List<ArchiveRef> roots =
         Stream.concat(archive.roots().stream().limit(command.keptRootCount()), command.addedRoots().stream()).toList();
     if (!extendsArchive(archive, roots)) {
@@ -34,14 +40,33 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
     data.archive = Optional.of(new ArchiveState(archive.epoch(), new ArchivedPoint(last.lastIndex(), last.endOffset()),
         roots, archive.localFloorOffset(), isFloorArchived ? archive.pendingFloor().offset() : archive.expiredOffset(),
         isFloorArchived ? new ArchivedPoint(entry.index(), data.floorOffset) : archive.pendingFloor(),
-        command.snapshotIds(), command.nextPageIndex(), "", entry.index(), archive.storeId(), command.closes()));
+        command.snapshotIds(), command.nextPageIndex(), "", entry.index(), archive.storeId(), command.closes(),
+        archive.pinKey()));
     return Response.DONE;
   }
 
-  Response identifyStore(LeaderCommand.IdentifyArchiveStore command) {
+  private Response identifyStore(LeaderCommand.IdentifyArchiveStore command) {
     ArchiveState archive = requireEpoch(command.epoch());
     long storeId = archive.isStoreRevisable(data.formatVersion) ? command.storeId() : archive.storeId();
     data.archive = Optional.of(archive.withStoreId(storeId, entry.index()));
+    return Response.DONE;
+  }
+
+  private Response forkArchive(LeaderCommand.ForkArchive command) {
+    ArchiveState archive = requireEnd(command.epoch(), command.previousIndex());
+    data.archive = Optional.of(archive.toFork(command.newEpoch(), command.pinKey(), entry.index()));
+    return Response.DONE;
+  }
+
+  /** Records that the disks have are not given up: they are uploaded again. */
+  private Response skipDeletedRecords(LeaderCommand.SkipDeletedRecords command) {
+    ArchiveState archive = requireEpoch(command.epoch());
+    long localFloorOffset = data.getLocalFloorOffset();
+    new FloorCommands(data, entry).skipDeletedRecords(Math.min(command.intactOffset(), localFloorOffset),
+        DecisionWriter.SYSTEM_ACTOR, "the disks were restored from a backup, and a cut after that backup has deleted "
+            + "the archived records below offset " + command.intactOffset());
+    data.archive = Optional
+        .of(archive.withDeletedPrefix(data.floorOffset, command.intactOffset() < localFloorOffset, entry.index()));
     return Response.DONE;
   }
 
@@ -52,7 +77,7 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
     return Response.DONE;
   }
 
-  Response recordProblem(LeaderCommand.RecordArchiveProblem command) {
+  private Response recordProblem(LeaderCommand.RecordArchiveProblem command) {
     ArchiveState archive = requireEpoch(command.epoch());
     data.archive = Optional.of(archive.withProgress(archive.localFloorOffset(), command.problem(), entry.index()));
     return Response.DONE;
@@ -95,6 +120,15 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
         && roots.getLast().range().lastIndex() > archive.archived().index()
         && roots.getLast().range().endOffset() >= archive.archived().offset()
         && roots.getLast().range().lastIndex() < entry.index();
+  }
+
+  private ArchiveState requireEnd(long epoch, long lastIndex) {
+    ArchiveState archive = requireEpoch(epoch);
+    if (archive.archived().index() != lastIndex) {
+      throw new RefusedException(ErrorCode.CONDITION_FAILED,
+          "the archive ends at index " + archive.archived().index() + ", not at " + lastIndex);
+    }
+    return archive;
   }
 
   private ArchiveState requireEpoch(long epoch) {

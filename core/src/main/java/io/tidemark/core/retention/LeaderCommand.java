@@ -93,6 +93,9 @@ public sealed interface LeaderCommand {
   @WireTag(215)
   record InheritPolicy(RetentionResponse.LogPolicy policy, LogSettings previousSettings) implements LeaderCommand {}
 
+  /** A step of the uploads to the archive, which a deleted log still accepts. */
+  sealed interface UploadCommand extends LeaderCommand {}
+
   /**
    * Moves the archived point, if it is still at {@code previousIndex}. This and the next commands need format 3.
    *
@@ -102,7 +105,7 @@ public sealed interface LeaderCommand {
    */
   @WireTag(227)
   record CommitArchive(long epoch, long previousIndex, int keptRootCount, List<ArchiveRef> addedRoots,
-      List<Long> snapshotIds, long nextPageIndex, boolean closes) implements LeaderCommand {}
+      List<Long> snapshotIds, long nextPageIndex, boolean closes) implements UploadCommand {}
 
   /** Lets replicas delete archived segments. No record becomes unreadable, so it is no decision. */
   @WireTag(228)
@@ -110,7 +113,7 @@ public sealed interface LeaderCommand {
 
   /** Tells every replica why uploads fail. */
   @WireTag(229)
-  record RecordArchiveProblem(long epoch, String problem) implements LeaderCommand {}
+  record RecordArchiveProblem(long epoch, String problem) implements UploadCommand {}
 
   /** Cuts to the lower of {@code toOffset} and the safe limit, if {@code archive-retain} is still as planned. */
   @WireTag(230)
@@ -118,7 +121,20 @@ public sealed interface LeaderCommand {
 
   /** Records which store holds the archive, unless that is known. */
   @WireTag(231)
-  record IdentifyArchiveStore(long epoch, long storeId) implements LeaderCommand {}
+  record IdentifyArchiveStore(long epoch, long storeId) implements UploadCommand {}
+
+  /**
+   * Continues the archive in the instance {@code newEpoch}, if it is still at {@code previousIndex}. This and the next
+   * command need format 4.
+   *
+   * @param pinKey the object that is to protect the inherited ones, or empty if there are none
+   */
+  @WireTag(232)
+  record ForkArchive(long epoch, long previousIndex, long newEpoch, String pinKey) implements UploadCommand {}
+
+  /** Gives up the archived entries below {@code intactOffset}, which the history before a fork has deleted. */
+  @WireTag(233)
+  record SkipDeletedRecords(long epoch, long intactOffset) implements UploadCommand {}
 
   /** The first entry of a term that may have followed a restore, which format 1 could not record. */
   record PossibleRestore(long index, long endOffset) {}

@@ -1,7 +1,6 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.EntryHeader;
-import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.Decision;
@@ -34,10 +33,7 @@ public record PendingRestore(String actor, String reason) {
     if (floorOffset <= data.floorOffset) {
       return;
     }
-    long term = tail.position().term();
-    var entry = new EntryHeader(EntryType.TERM_START, false, tail.getIndex() + 1, term, term, tail.getEndOffset(), 0,
-        tail.bytePosition(), timeMillis, 0);
-    new FloorCommands(data, entry).skipDeletedRecords(floorOffset, actor,
+    new FloorCommands(data, EntryHeader.createAfter(tail, timeMillis)).skipDeletedRecords(floorOffset, actor,
         "the log was restored to offset " + tail.getEndOffset() + ", and its archive was later cut at " + floorOffset);
     data.invalidateCaches();
     if (data.listLimits().stream().anyMatch(limit -> limit.isSnapshot() && !limit.exists())) {
@@ -45,6 +41,11 @@ public record PendingRestore(String actor, String reason) {
           + "' had no snapshot that covers the records below its archive's floor " + floorOffset
           + "; restore it to a later offset");
     }
+  }
+
+  /** Returns whether {@code state} is that of a restore point, which takes its settings from the log's descriptor. */
+  public static boolean isPending(RetentionState state) {
+    return state.getData().pendingRestore.isPresent();
   }
 
   /** Applies the first entry of a term, and returns whether it is the first of a restored log. */

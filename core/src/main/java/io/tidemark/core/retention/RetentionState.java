@@ -2,7 +2,6 @@ package io.tidemark.core.retention;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.EntryHeader;
-import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.SegmentTable;
@@ -184,9 +183,8 @@ public final class RetentionState {
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
   public Response applyLeaderCommand(EntryHeader entry, ByteBuf payload) {
     LeaderCommand command = LEADER_COMMAND_CODEC.decode(payload.duplicate());
-    if (data.deleted && !(command instanceof LeaderCommand.RaiseFormat || command instanceof LeaderCommand.CommitArchive
-        || command instanceof LeaderCommand.IdentifyArchiveStore
-        || command instanceof LeaderCommand.RecordArchiveProblem)) {
+    if (data.deleted
+        && !(command instanceof LeaderCommand.RaiseFormat || command instanceof LeaderCommand.UploadCommand)) {
       return createDeletedFailure();
     }
     SnapshotCommands snapshots = new SnapshotCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
@@ -202,10 +200,8 @@ public final class RetentionState {
       case LeaderCommand.EndRefusal end -> policy.endRefusal(end);
       case LeaderCommand.SealDecisionPage seal -> policy.sealPage(seal);
       case LeaderCommand.RaiseFormat raise -> policy.raiseFormat(raise);
-      case LeaderCommand.CommitArchive commit -> new ArchiveCommands(data, entry).commitArchive(commit);
+      case LeaderCommand.UploadCommand upload -> new ArchiveCommands(data, entry).applyCommand(upload);
       case LeaderCommand.AdvanceLocalFloor advance -> new ArchiveCommands(data, entry).advanceLocalFloor(advance);
-      case LeaderCommand.RecordArchiveProblem problem -> new ArchiveCommands(data, entry).recordProblem(problem);
-      case LeaderCommand.IdentifyArchiveStore identify -> new ArchiveCommands(data, entry).identifyStore(identify);
       case LeaderCommand.ExpireArchive expire -> new FloorCommands(data, entry).expireArchive(expire);
     });
   }
@@ -218,6 +214,11 @@ public final class RetentionState {
   /** Returns the offset at which the log was created. Lower offsets belong to deleted logs of its name. */
   public long getFirstOffset() {
     return data.descriptor.firstOffset();
+  }
+
+  /** Returns a number that changes whenever the log may have been restored; 0 before the first time. */
+  public long getGenerationId() {
+    return data.generationId;
   }
 
   public Floor getFloor() {
@@ -386,7 +387,7 @@ public final class RetentionState {
     }
     // At an equal offset, applying it can change only the consumer's immutable record.
     try {
-      EntryHeader entry = createHeaderAfter(tail);
+      EntryHeader entry = EntryHeader.createAfter(tail, tail.timeMillis());
       new KafkaCommits(data, entry).applyCommand(checkpoint,
           () -> new ConsumerCommands(data, entry, actor).moveCheckpoint(checkpoint));
       return consumer.equals(data.consumers.get(checkpoint.name()));
@@ -428,7 +429,8 @@ public final class RetentionState {
       return Optional.of(createDeletedFailure());
     }
     try {
-      new SnapshotCommands(data, createHeaderAfter(tail), DecisionWriter.SYSTEM_ACTOR).validateUpload(begin);
+      new SnapshotCommands(data, EntryHeader.createAfter(tail, tail.timeMillis()), DecisionWriter.SYSTEM_ACTOR)
+          .validateUpload(begin);
       return Optional.empty();
     } catch (RefusedException e) {
       return Optional.of(e.getFailure());
@@ -462,12 +464,6 @@ public final class RetentionState {
 
   RetentionData getData() {
     return data;
-  }
-
-  private static EntryHeader createHeaderAfter(LogTail tail) {
-    long term = tail.position().term();
-    return new EntryHeader(EntryType.CLIENT_COMMAND, false, tail.getIndex() + 1, term, term, tail.getEndOffset(), 0,
-        tail.bytePosition(), tail.timeMillis(), 0);
   }
 
   private Response applyChange(EntryHeader entry, Supplier<Response> change) {

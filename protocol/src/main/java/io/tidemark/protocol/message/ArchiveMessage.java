@@ -44,4 +44,12 @@ public final class ArchiveMessage {
    */
   @WireTag(231)
   public record StoreMarkers(List<Long> storeIds, long knownStoreId) implements Response {}
+
+  /** Asks a voter on which host it runs. Needs format 4. Answered with {@link HostDescribed}. */
+  @WireTag(232)
+  public record DescribeHost(long logId) implements LogRequest {}
+
+  /** {@code hostId} outlasts reboots and restores of the data directory, and no copy of that directory has it. */
+  @WireTag(233)
+  public record HostDescribed(long hostId) implements Response {}
 }

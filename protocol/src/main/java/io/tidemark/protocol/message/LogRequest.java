@@ -23,7 +23,7 @@ import java.util.stream.Stream;
 public sealed interface LogRequest extends Message
     permits SnapshotRequest, ReplicaRequest, LogRequest.Append, LogRequest.ConditionalAppend, LogRequest.Produce,
     LogRequest.ListFetchRanges, ArchiveMessage.UploadEntries, ArchiveMessage.UploadBlob,
-    ArchiveMessage.ReadStoreMarkers,
+    ArchiveMessage.ReadStoreMarkers, ArchiveMessage.DescribeHost,
     LogRequest.RenewShards, LogRequest.Control, LogRequest.Inspect, LogRequest.Subscribe, LogRequest.CallController {
   /** The value of {@link Append#firstNumber} and {@link Append#lastNumber} for records without numbers. */
   long NO_NUMBER = -1;

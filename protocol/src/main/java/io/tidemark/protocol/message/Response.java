@@ -19,7 +19,8 @@ public sealed interface Response extends Message
     permits Failure, AccessList, SessionResponse, ReadResponse, ConsumerResponse, SnapshotResponse, RetentionResponse,
     StatusResponse, Response.Done, Response.ClusterDescription, Response.LogLocation, Response.LogList,
     Response.SessionDeleted, Response.Offsets, Response.Settings, Response.Eviction, Response.Trimmed,
-    Response.NodeList, Response.MoveList, ArchiveMessage.Uploaded, ArchiveMessage.StoreMarkers {
+    Response.NodeList, Response.MoveList, ArchiveMessage.Uploaded, ArchiveMessage.StoreMarkers,
+    ArchiveMessage.HostDescribed {
   Done DONE = new Done();
 
   @WireTag(101)

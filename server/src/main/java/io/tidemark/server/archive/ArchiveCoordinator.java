@@ -55,6 +55,7 @@ final class ArchiveCoordinator {
   private final ArchiveCleaner cleaner;
   private final SiteAccessUploader siteAccess;
   private final StoreProbe storeProbe;
+  private final InstanceClaim claim;
   private final Deque<UploadDispatcher.Task> entryTasks = new ArrayDeque<>();
   private final Map<String, UploadDispatcher.Task> blobTasks = new TreeMap<>();
   private long plannedIndex;
@@ -69,6 +70,7 @@ final class ArchiveCoordinator {
 
   /** Whether a majority of the voters has read the store's marker during this leadership. */
   private boolean storeConfirmed;
+  private boolean instanceClaimed;
   private boolean probingAfterFailure;
   private boolean committing;
   private int commitFailureCount;
@@ -90,9 +92,7 @@ final class ArchiveCoordinator {
     cleaner = new ArchiveCleaner(archive, this::isCurrent);
     siteAccess = new SiteAccessUploader(archive);
     storeProbe = new StoreProbe(archive, leader, this::isCurrent);
-    plannedIndex = state.roots().isEmpty()
-        ? replica.getExtent().findSegmentStart(state.archived().offset()).getIndex()
-        : state.archived().index();
+    claim = new InstanceClaim(archive, this::isCurrent, this::proposeCommit, this::onInstanceClaimed, this::failCommit);
     dueIndex = replica.getVisibleTail().getIndex();
     // The previous leader may have waited for most of an interval.
     intervalStartNanos = replica.getNanoTime() - getIntervalNanos();
@@ -118,7 +118,7 @@ final class ArchiveCoordinator {
   }
 
   OptionalLong getDeadlineNanos() {
-    if (!entryTasks.isEmpty() || !storeConfirmed || replica.getState().isDeleted()
+    if (!entryTasks.isEmpty() || !instanceClaimed || replica.getState().isDeleted()
         || replica.getRaft().getSegments().getLastStart().getIndex() > plannedIndex) {
       return OptionalLong.of(replica.getNanoTime());
     }
@@ -133,8 +133,11 @@ final class ArchiveCoordinator {
       return;
     }
     boolean canCommit = !committing && replica.getNanoTime() - commitRetryNanos >= 0;
-    if (!storeConfirmed) {
-      if (canCommit) {
+    if (!instanceClaimed) {
+      if (canCommit && storeConfirmed) {
+        committing = true;
+        claim.claimInstance();
+      } else if (canCommit) {
         confirmStore();
       }
       return;
@@ -169,6 +172,16 @@ final class ArchiveCoordinator {
         proposeCommit(new LeaderCommand.IdentifyArchiveStore(epoch, storeId), onConfirmed);
       }
     }, this::failCommit);
+  }
+
+  private void onInstanceClaimed() {
+    ArchiveState state = archive.findState().orElseThrow();
+    plannedIndex = state.roots().isEmpty()
+        ? replica.getExtent().findSegmentStart(state.archived().offset()).getIndex()
+        : state.archived().index();
+    committing = false;
+    instanceClaimed = true;
+    continueUploads();
   }
 
   /** The probe moves the leadership if this node is the reason why uploads fail. */
@@ -273,7 +286,7 @@ final class ArchiveCoordinator {
     boolean closes = objects.getLast().range().lastIndex() >= deletionIndex;
     var manifest = new Manifest(keys, replica.context().descriptor(), index.roots(),
         replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis(), access,
-        closes);
+        closes, claim.describeWriter());
     String manifestName = ArchiveKeys.formatName(term, ++manifestCount);
     var command = new LeaderCommand.CommitArchive(epoch, state.archived().index(), index.keptRootCount(),
         index.listAddedRoots(), snapshotIds, replica.getState().getDecisions().getNextPageIndex(), closes);
@@ -281,11 +294,18 @@ final class ArchiveCoordinator {
     archive.runOnTree(
         tree -> (commitFailureCount == 0 ? CompletableFuture.completedFuture(null) : tree.checkStore())
             .thenCompose(_ -> index.putNodes(tree.store()))
-            .thenCompose(_ -> manifest.putManifest(tree.store(), manifestName)),
-        _ -> proposeCommit(command, () -> {
-          entryTasks.removeAll(finished);
-          completeCommit(manifestName);
-        }), this::failCommit);
+            .thenCompose(_ -> manifest.putManifest(tree.store(), manifestName))
+            .thenCompose(_ -> manifest.isNewest(tree.store(), manifestName)),
+        isNewest -> {
+          if (isNewest) {
+            proposeCommit(command, () -> {
+              entryTasks.removeAll(finished);
+              completeCommit(manifestName);
+            });
+          } else if (isCurrent()) {
+            claim.forkInstance("it has a manifest of a higher term");
+          }
+        }, this::failCommit);
   }
 
   /** A later leader may have stored a newer manifest, so this one must be committed within its term or never. */

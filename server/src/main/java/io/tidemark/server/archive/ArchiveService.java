@@ -23,6 +23,7 @@ public final class ArchiveService implements ReplicaService {
   private final ArchiveAccess archive;
   private final ReplicaAccess replica;
   private final ArchiveUploader uploader;
+  private final InstanceCloser closer;
   private final Predicate<String> isBlobVerified;
   private @Nullable ArchiveCoordinator coordinator;
   private long publishedStoreId;
@@ -33,11 +34,14 @@ public final class ArchiveService implements ReplicaService {
     this.isBlobVerified = isBlobVerified;
     replica = archive.replica();
     uploader = new ArchiveUploader(archive);
+    closer = new InstanceCloser(archive);
   }
 
   @Override
   public boolean handleRequest(LogRequest request, ByteBuf payload, Responder responder) {
     switch (request) {
+      case ArchiveMessage.DescribeHost _ ->
+          responder.respond(new ArchiveMessage.HostDescribed(archive.resources().getHostId()));
       case ArchiveMessage.UploadEntries upload -> uploader.uploadEntries(upload, responder);
       case ArchiveMessage.UploadBlob upload when isBlobVerified.test(upload.name()) ->
           uploader.uploadBlob(upload, responder);
@@ -56,6 +60,7 @@ public final class ArchiveService implements ReplicaService {
 
   @Override
   public void onActivity() {
+    closer.checkState();
     publishStoreId(archive.findState().filter(state -> !state.roots().isEmpty()).map(ArchiveState::storeId).orElse(0L));
     if (coordinator != null && !coordinator.isCurrent()) {
       coordinator.close();
@@ -69,6 +74,7 @@ public final class ArchiveService implements ReplicaService {
 
   @Override
   public void onEntryApplied(EntryHeader header) {
+    closer.checkState();
     if (coordinator != null) {
       coordinator.onEntryApplied(header);
       if (header.startsSegment()) {

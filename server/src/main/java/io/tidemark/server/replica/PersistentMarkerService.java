@@ -3,10 +3,12 @@ package io.tidemark.server.replica;
 import io.tidemark.core.log.DurabilityMarker;
 import io.tidemark.core.log.DurabilityMarkerStore;
 import io.tidemark.core.log.PersistentMarker;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.storage.marker.NodeMarker;
 import io.tidemark.storage.marker.PersistentMarkerStore;
 import io.tidemark.transport.EventLoop;
@@ -37,6 +39,8 @@ public final class PersistentMarkerService {
   private final Optional<NodeMarker> stored;
   private final Map<Long, PersistentMarker> storedMarkers = new ConcurrentHashMap<>();
   private final Map<Long, PersistentMarker> currentMarkers = new ConcurrentHashMap<>();
+  private final long newHostId;
+  private final boolean storesHostId;
   private volatile boolean dirty;
 
   // The remaining fields are used only on the event loop.
@@ -48,9 +52,12 @@ public final class PersistentMarkerService {
   private boolean closed;
 
   /** Reads the stored marker, which blocks for a bounded time. */
-  PersistentMarkerService(NodeConfig config, PersistentMarkerStore store, EventLoopContext loop) {
+  PersistentMarkerService(NodeConfig config, NodeEnvironment environment, EventLoopContext loop, long bootNonce) {
     this.config = config;
-    this.store = store;
+    store = environment.markerStore();
+    storesHostId = environment.formatVersion() >= FormatVersion.V4;
+    long nonce = bootNonce != 0 ? bootNonce : environment.random().nextLong();
+    newHostId = (nonce ^ config.dataDirectory().toString().hashCode()) >>> 1 | 1;
     directory = loop.nodeDirectory();
     eventLoop = loop.eventLoop();
     lastWriteNanos = eventLoop.getNanoTime() - WRITE_INTERVAL_NANOS;
@@ -66,6 +73,15 @@ public final class PersistentMarkerService {
         ? List.of()
         : store.readPersistentMarker().filter(marker -> hasSameDataDirectory(marker, config))
             .map(NodeMarker::joinedNodes).orElse(List.of());
+  }
+
+  /**
+   * Returns a number that only the marker keeps across reboots, so that no copy of the data directory has it. It is
+   * negative on a host that ran this cluster before format 4.
+   */
+  long getHostId() {
+    return findStoredMarker().filter(marker -> hasSameDataDirectory(marker, config))
+        .map(marker -> marker.hostId() != 0 ? marker.hostId() : -newHostId).orElse(newHostId);
   }
 
   /** Returns {@code durabilityMarkerStore} extended by the log's marker, for one run of its replica. */
@@ -161,7 +177,8 @@ public final class PersistentMarkerService {
     }
     return new NodeMarker(directory.getIdentity().getUuid(), config.dataDirectory().toString(),
         config.getOwnNode().address().toString(), joinedNodes,
-        markers.entrySet().stream().map(entry -> new NodeMarker.LogMarker(entry.getKey(), entry.getValue())).toList());
+        markers.entrySet().stream().map(entry -> new NodeMarker.LogMarker(entry.getKey(), entry.getValue())).toList(),
+        storesHostId ? getHostId() : 0);
   }
 
   /** A backup of release 0.1.0 has no cluster UUID, so both its data directory and its address must match instead. */

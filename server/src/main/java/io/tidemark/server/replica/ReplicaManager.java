@@ -62,7 +62,8 @@ public final class ReplicaManager {
         new NodeSpace(config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes());
     dataDirectory.setUnusedSpace(space::getUnusedBytes);
     bootNonce = new BootNonce(environment);
-    markers = new PersistentMarkerService(config, environment.markerStore(), services.serviceLoop());
+    markers = new PersistentMarkerService(config, environment, services.serviceLoop(), bootNonce.getValue());
+    services.archives().setHostIdSource(markers::getHostId);
     loops.forEach(loop -> replicasByLoop.put(loop, new ConcurrentHashMap<>()));
   }
 

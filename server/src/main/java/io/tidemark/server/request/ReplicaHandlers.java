@@ -21,6 +21,7 @@ final class ReplicaHandlers {
     table.addHandler(ReplicaRequest.FetchRaftSnapshot.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ReplicaRequest.ChangeMembership.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ArchiveMessage.UploadEntries.class, ReplicaHandlers::submitToReplica);
+    table.addHandler(ArchiveMessage.DescribeHost.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ArchiveMessage.UploadBlob.class, ReplicaHandlers::submitToReplica);
     table.addHandler(ArchiveMessage.ReadStoreMarkers.class, ReplicaHandlers::submitToReplica);
   }

@@ -28,6 +28,7 @@ public final class ArchiveResources {
   private final SliceCache cache;
   private final AsyncSemaphore uploadMemory;
   private final Map<Long, KnownStore> knownStoresByLogId = new ConcurrentSkipListMap<>();
+  private volatile LongSupplier hostIdSource = () -> 0;
   private volatile GrantSource grantSource =
       new GrantSource(() -> 0, _ -> ArchivedAccess.EMPTY, () -> ArchivedAccess.EMPTY, new AccessUploadClaims());
 
@@ -54,6 +55,15 @@ public final class ArchiveResources {
   public OptionalLong findStoreId(String uri) {
     return knownStoresByLogId.values().stream().filter(known -> known.uri().equals(uri)).mapToLong(KnownStore::storeId)
         .findFirst();
+  }
+
+  /** Returns the id of this node's host, which no copy of its data directory has. */
+  public long getHostId() {
+    return hostIdSource.getAsLong();
+  }
+
+  public void setHostIdSource(LongSupplier source) {
+    hostIdSource = source;
   }
 
   public SliceCache getCache() {

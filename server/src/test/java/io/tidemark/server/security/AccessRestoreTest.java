@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -147,7 +148,7 @@ class AccessRestoreTest {
 
   private Manifest putManifest(String logName, long timeMillis, ArchivedAccess access) {
     var manifest = new Manifest(createKeys(logName), new LogDescriptor(1, logName, List.of(1), LogSettings.DEFAULTS, 1),
-        List.of(), 0, List.of(), timeMillis, access, false);
+        List.of(), 0, List.of(), timeMillis, access, false, Optional.empty());
     manifest.putManifest(store, ArchiveKeys.formatName(1, 1)).join();
     return manifest;
   }

@@ -66,7 +66,7 @@ final class ArchiveIsComplete extends Invariant {
     long floorOffset = log.getRetention().floorOffset();
     reader.visitEntries(
         new Manifest(newest.keys(), newest.descriptor(), archive.roots(), floorOffset, List.of(), 0,
-            ArchivedAccess.EMPTY, false),
+            ArchivedAccess.EMPTY, false, Optional.empty()),
         floorOffset, entry -> {
           require(ByteBufUtil.equals(entry.frame(), log.getEntry(entry.getIndex()).frame()),
               "the archive has %s, which is not committed", entry.header());

@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.storage.io.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -113,6 +114,20 @@ class ArchiveRestoreTest extends ArchiveScenario {
 
     assertThatThrownBy(() -> prepareRestore(6)).hasMessageContainingAll("offset 6", "floor 4");
     assertThat(listKeys("/restores/")).isEmpty();
+  }
+
+  @Test
+  void secondRestoreReplaysWithTheSettingsOfTheLogThatWroteTheEntries() {
+    startWithLog(1);
+    appendValue(log, "a");
+    appendValue(log, "b");
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-retain", "1h")));
+    awaitResult(deleteLog(log));
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+    appendAndArchive("c", 1);
+
+    assertThat(prepareRestore(1).settings()).containsEntry("archive-retain",
+        LogSettings.DEFAULTS.toMap().get("archive-retain"));
   }
 
   @Test

@@ -14,16 +14,19 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** A cluster with the archived log {@code orders}, of which each record fills a segment. */
 abstract class ArchiveScenario extends RestoreScenario {
   static final String LOG_NAME = "orders";
   private static final String PADDING = " ".repeat(20_000);
 
+  final List<SimulatedNode> copies = new ArrayList<>();
   Response.LogLocation log;
   private long attemptCount;
 
@@ -56,7 +59,8 @@ abstract class ArchiveScenario extends RestoreScenario {
 
   /** Returns the state of the log's leader. */
   Optional<RetentionState> findState() {
-    return cluster.getNodes().stream().flatMap(node -> node.findReplica(log.logId()).stream())
+    return Stream.concat(cluster.getNodes().stream(), copies.stream())
+        .flatMap(node -> node.findReplica(log.logId()).stream())
         .filter(replica -> replica.getRaft().getLeader() != null).map(Replica::getRetention).findFirst();
   }
 

@@ -21,7 +21,8 @@ final class ScenarioLauncher {
           "io.tidemark.simulation.cluster.DiscardedMembershipTest", "io.tidemark.simulation.cluster.RestoreTest",
           "io.tidemark.simulation.disk.SharedSegmentsTest", "io.tidemark.simulation.cluster.LateCommandTest",
           "io.tidemark.simulation.cluster.RestoredOffsetTest", "io.tidemark.simulation.cluster.RestoredConsumerTest",
-          "io.tidemark.simulation.cluster.PartitionPolicyTest");
+          "io.tidemark.simulation.cluster.PartitionPolicyTest", "io.tidemark.simulation.cluster.ArchiveRestoreTest",
+          "io.tidemark.simulation.cluster.ArchiveHistoryTest");
 
   private ScenarioLauncher() {}
 

@@ -234,7 +234,7 @@ class ArchiveTest extends Scenario {
     runUntil("the removal",
         () -> cluster.getNodes().stream().allMatch(node -> node.findReplica(other.logId()).isEmpty()));
     ArchiveReader reader = new ArchiveReader(store.getDirectView());
-    assertThat(reader.isDeleted(List.of("other"))).isEqualTo(!isGivenUp);
+    assertThat(reader.selectManifest("other", "").deleted()).isEqualTo(!isGivenUp);
     assertThat(reader.selectManifest("other", "").getRange().endOffset()).isEqualTo(isGivenUp ? 0 : 1);
   }
 

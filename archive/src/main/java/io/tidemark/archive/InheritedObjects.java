@@ -1,0 +1,54 @@
+package io.tidemark.archive;
+
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.protocol.model.ArchiveRange;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+
+/** Finds which objects of a restored disk's archive index the history that continued after the backup has deleted. */
+public final class InheritedObjects {
+  private final ArchiveTree tree;
+  private final long floorOffset;
+  private long intactOffset;
+  private Predicate<ArchiveRange> selectsNext;
+
+  private InheritedObjects(ArchiveTree tree, long floorOffset, long highestFloorOffset) {
+    this.tree = tree;
+    this.floorOffset = floorOffset;
+    ArchiveRange last = tree.roots().getLast().range();
+    intactOffset = Math.min(highestFloorOffset, last.endOffset());
+    selectsNext = range -> range.endOffset() > highestFloorOffset || range.lastIndex() == last.lastIndex();
+  }
+
+  /**
+   * Returns the offset from which {@code tree} is complete, if a cut has deleted an object that it needs. Without such
+   * a cut, a missing object is damage, which must not cost any record.
+   *
+   * @param floorOffset the floor of the log that has {@code tree}
+   * @param highestFloorOffset the highest floor of any instance that shares objects with it
+   */
+  public static CompletableFuture<OptionalLong> findIntactOffset(ArchiveTree tree, long floorOffset,
+      long highestFloorOffset) {
+    if (tree.roots().isEmpty()
+        || highestFloorOffset <= floorOffset && highestFloorOffset < tree.roots().getLast().range().endOffset()) {
+      return CompletableFuture.completedFuture(OptionalLong.empty());
+    }
+    var objects = new InheritedObjects(tree, floorOffset, highestFloorOffset);
+    return ArchiveException.recoverMissing(Futures.repeatWhile(objects::readPreviousObject).thenApply(_ -> true))
+        .thenApply(complete -> complete.isPresent() ? OptionalLong.empty() : OptionalLong.of(objects.intactOffset));
+  }
+
+  /** Reads past the cache. Completes with false at the start of the floor's segment. */
+  private CompletableFuture<Boolean> readPreviousObject() {
+    return tree.findPath(selectsNext, 1).thenCompose(path -> {
+      ArchiveRange range = path.getLast().range();
+      selectsNext = earlier -> earlier.lastIndex() >= range.firstIndex() - 1;
+      return SliceCache.loadSlice(tree.store(), path.getLast().slice()).thenApply(bytes -> {
+        boolean startsSegment = IndexNode.CODEC.decode(bytes).checkpoint().isPresent();
+        intactOffset = startsSegment ? range.firstOffset() : intactOffset;
+        return !startsSegment || range.firstOffset() > floorOffset;
+      });
+    });
+  }
+}

@@ -1,0 +1,158 @@
+package io.tidemark.archive;
+
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Selects the instance that a read or a restore means. It omits an instance only if its own cluster has replaced it,
+ * and throws {@link IllegalArgumentException} if several remain. Its methods block, and it reads each manifest once.
+ */
+public final class InstanceSelector {
+  private static final String SITE_SEPARATOR = "@";
+
+  private final ArchiveReader reader;
+  private final List<String> selectors;
+  private final Map<String, List<Manifest>> manifestsByLogName = new HashMap<>();
+  private @Nullable ArchiveSites sites;
+
+  /** Each of {@code selectors} is the name of an instance, a cluster id or a site name. None selects all. */
+  public InstanceSelector(ArchiveReader reader, List<String> selectors) {
+    this.reader = reader;
+    this.selectors = selectors;
+  }
+
+  /** Returns the newest manifest of each instance of {@code logName} that a selector matches. */
+  public List<Manifest> listManifests(String logName) {
+    return listAllManifests(logName).stream().filter(this::isSelected).toList();
+  }
+
+  /** Returns whether a selector is the name of that instance. */
+  public boolean isNamed(Manifest manifest) {
+    return selectors.contains(manifest.keys().instance());
+  }
+
+  /** Returns the instances of a log, or of its first partition, that could be meant. */
+  public List<Manifest> listCandidates(String logName) {
+    return omitReplaced(listFirstNames(logName).flatMap(name -> listManifests(name).stream()).toList());
+  }
+
+  /** Returns the only candidate that is archived under exactly {@code logName}. */
+  public Manifest selectManifest(String logName) {
+    return requireOne(logName, omitReplaced(listManifests(logName)), listAllManifests(logName));
+  }
+
+  /** Returns the manifest of an unpartitioned log, or those of all partitions, whose log ids are consecutive. */
+  public List<Manifest> selectPartitions(String logName) {
+    Manifest first = requireOne(logName, listCandidates(logName),
+        listFirstNames(logName).flatMap(name -> listAllManifests(name).stream()).toList());
+    return Stream.concat(Stream.of(first), IntStream.range(1, first.descriptor().partitionCount())
+        .mapToObj(index -> selectPartition(first, Partitions.formatName(logName, index), index))).toList();
+  }
+
+  /** Unless they are named, later partitions follow the first one to its site, but not into a replaced history. */
+  private Manifest selectPartition(Manifest first, String name, int index) {
+    List<Manifest> all = listAllManifests(name).stream()
+        .filter(manifest -> manifest.descriptor().logId() == first.descriptor().logId() + index
+            && manifest.keys().getClusterId().equals(first.keys().getClusterId()))
+        .toList();
+    if (all.isEmpty()) {
+      throw new ArchiveException(ArchiveException.Kind.MISSING, reader.getStore().getUri(), name + "/",
+          "the archive lacks partition " + name + " of instance " + first.keys().instance());
+    }
+    if (all.size() > 1 && all.stream().noneMatch(this::isNamed)
+        && isReplaced(first, listAllManifests(first.keys().logName()))) {
+      return requireOne(name, all, all);
+    }
+    List<Manifest> candidates = omitReplaced(all);
+    return requireOne(name, candidates.size() == 1 || selectors.isEmpty() ? candidates
+        : candidates.stream().filter(manifest -> getSiteName(manifest).equals(getSiteName(first))).toList(), all);
+  }
+
+  private boolean isSelected(Manifest manifest) {
+    return selectors.isEmpty() || isNamed(manifest) || selectors.contains(manifest.keys().getClusterId())
+        || selectors.stream()
+            .anyMatch(selector -> selector.contains(SITE_SEPARATOR) && selector.equals(getSiteName(manifest)));
+  }
+
+  private List<Manifest> omitReplaced(List<Manifest> manifests) {
+    return manifests.stream().anyMatch(this::isNamed)
+        ? manifests.stream().filter(this::isNamed).toList()
+        : manifests.stream().filter(manifest -> !isReplaced(manifest, manifests)).toList();
+  }
+
+  private boolean isReplaced(Manifest manifest, List<Manifest> others) {
+    return others.stream().anyMatch(other -> other.listReplaced().contains(manifest.getId())
+        || isNextLogOfName(other, manifest));
+  }
+
+  /** Returns whether the cluster of {@code earlier} created {@code later} after it had ended that instance. */
+  private boolean isNextLogOfName(Manifest later, Manifest earlier) {
+    if (!later.keys().getClusterId().equals(earlier.keys().getClusterId())
+        || LogDescriptor.getCreationVersion(later.descriptor().logId()) <= LogDescriptor
+            .getCreationVersion(earlier.descriptor().logId())
+        || !reader.isClosed(earlier)) {
+      return false;
+    }
+    if (later.deleted()) {
+      return reader.isRestoredFromEnd(later, earlier);
+    }
+    return later.descriptor().isRestored() || later.descriptor().firstOffset() >= earlier.getRange().endOffset();
+  }
+
+  private Manifest requireOne(String logName, List<Manifest> candidates, List<Manifest> all) {
+    if (candidates.size() == 1) {
+      return candidates.getFirst();
+    }
+    String subject = "the archive at " + reader.getStore().getUri();
+    throw new IllegalArgumentException(all.isEmpty()
+        ? subject + " has no log " + Names.quote(logName)
+        : "pass --instance with the name, the cluster id or the site of one of the instances of log "
+            + Names.quote(logName) + " in " + subject + ": "
+            + all.stream().map(this::describeInstance).collect(Collectors.joining(", ")));
+  }
+
+  private String describeInstance(Manifest manifest) {
+    return manifest.keys().instance() + " (site " + getSiteName(manifest) + ", "
+        + reader.findPinKey(manifest).flatMap(RestorePoint::parseSource)
+            .map(source -> "copied from " + source.instance() + ", ").orElse("")
+        + "end offset " + manifest.getRange().endOffset() + (manifest.deleted() ? ", deleted " : ", written ")
+        + Instant.ofEpochMilli(manifest.timeMillis()) + ")";
+  }
+
+  private String getSiteName(Manifest manifest) {
+    if (sites == null) {
+      sites = new ArchiveSites(reader.listLogNames().stream().flatMap(this::streamReadableManifests).toList());
+    }
+    return manifest.keys().getClusterId() + SITE_SEPARATOR + Long.toHexString(sites.findSiteId(manifest));
+  }
+
+  /** Damage in one log must not keep another from being restored. */
+  private Stream<Manifest> streamReadableManifests(String logName) {
+    try {
+      return listAllManifests(logName).stream();
+    } catch (ArchiveException e) {
+      if (e.getKind() == ArchiveException.Kind.UNAVAILABLE) {
+        throw e;
+      }
+      return Stream.empty();
+    }
+  }
+
+  private List<Manifest> listAllManifests(String logName) {
+    return manifestsByLogName.computeIfAbsent(logName, reader::listManifests);
+  }
+
+  private static Stream<String> listFirstNames(String logName) {
+    return Stream.of(logName, Partitions.formatName(logName, 0));
+  }
+}

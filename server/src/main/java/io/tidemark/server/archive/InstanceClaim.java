@@ -1,0 +1,235 @@
+package io.tidemark.server.archive;
+
+import io.netty.buffer.ByteBufUtil;
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.ArchiveTree;
+import io.tidemark.archive.InheritedObjects;
+import io.tidemark.archive.Manifest;
+import io.tidemark.archive.ManifestWriter;
+import io.tidemark.archive.Pins;
+import io.tidemark.archive.Retirement;
+import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.retention.ArchiveState;
+import io.tidemark.core.retention.LeaderCommand;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.server.service.ReplicaAccess;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides whether a leadership may write to the log's instance of the archive. A restored disk or a copy of the cluster
+ * has the same instance name, and looks to itself like a power loss. The instance is continued only if the log contains
+ * the entries of its newest manifest, and has the same generation or runs on the hosts that wrote it. Otherwise the log
+ * forks: it continues in a new instance, which pins the objects that it inherits.
+ */
+final class InstanceClaim {
+  private static final Logger LOGGER = LoggerFactory.getLogger(InstanceClaim.class);
+
+  /** The epoch of a fork is random, because two histories repeat each other's indexes. */
+  private static final long MIN_FORK_EPOCH = 1L << 48;
+  private static final long MAX_FORK_EPOCH = 1L << 53;
+
+  /** The coordinator's way to commit a command within its term. */
+  interface Proposer {
+    void proposeCommit(LeaderCommand command, Runnable onCommitted);
+  }
+
+  private final ArchiveAccess archive;
+  private final ReplicaAccess replica;
+  private final ArchiveKeys keys;
+  private final BooleanSupplier isCurrent;
+  private final Proposer proposer;
+  private final Runnable onClaimed;
+  private final Consumer<Failure> onFailure;
+  private final VoterHosts hosts;
+  private List<ManifestWriter.ManifestId> replaced = List.of();
+
+  InstanceClaim(ArchiveAccess archive, BooleanSupplier isCurrent, Proposer proposer, Runnable onClaimed,
+      Consumer<Failure> onFailure) {
+    this.archive = archive;
+    this.isCurrent = isCurrent;
+    this.proposer = proposer;
+    this.onClaimed = onClaimed;
+    this.onFailure = onFailure;
+    replica = archive.replica();
+    keys = archive.getKeys();
+    hosts = new VoterHosts(archive);
+  }
+
+  /** Calls {@code onClaimed} or {@code onFailure}, or commits a fork, which ends the coordinator. */
+  void claimInstance() {
+    var _ = hosts.queryVoters();
+    runOnTree(tree -> Manifest.readNewest(tree.store(), keys), newest -> newest.ifPresentOrElse(this::checkManifest,
+        () -> runOnTree(tree -> Retirement.isRetired(tree.store(), keys), isRetired -> {
+          if (isRetired) {
+            forkInstance("it is retired");
+          } else {
+            inspectOtherInstances(!getState().pinKey().isEmpty());
+          }
+        }, onFailure)), failure -> onUnreadableManifest(failure, getGenerationId() == 0));
+  }
+
+  /** Returns the writer of the next manifest. Nodes of format 3 report no host, so until the upgrade there is none. */
+  Optional<ManifestWriter> describeWriter() {
+    var _ = hosts.queryVoters();
+    return hasFormat4()
+        ? Optional.of(new ManifestWriter(getGenerationId(), hosts.getIdsByNodeId(), getState().pinKey(), replaced))
+        : Optional.empty();
+  }
+
+  /** Moves the log to a new instance, because {@code reason} holds for the present one. */
+  void forkInstance(String reason) {
+    if (!hasFormat4()) {
+      fail("instance " + keys.instance() + " of its archive cannot be continued, because " + reason
+          + "; it gets a new one once every node is upgraded");
+      return;
+    }
+    ArchiveState state = getState();
+    long epoch = archive.random().nextLong(MIN_FORK_EPOCH, MAX_FORK_EPOCH);
+    // A deposed leader also finds a manifest that it does not know, so nothing is stored before the commit.
+    proposer.proposeCommit(new LeaderCommand.ForkArchive(state.epoch(), state.archived().index(), epoch,
+        state.roots().isEmpty() ? "" : Pins.formatKey(keys, state.roots(), epoch)), () -> {});
+    LOGGER.warn("log {}: its archive leaves instance {}, because {}", keys.logName(), keys.instance(), reason);
+  }
+
+  private void checkManifest(Manifest newest) {
+    boolean isSameGeneration = newest.isOfGeneration(getGenerationId());
+    long lastIndex = newest.getRange().lastIndex();
+    ArchiveState state = getState();
+    if (newest.roots().equals(state.roots()) || isSameGeneration && lastIndex < state.archived().index()) {
+      // An older manifest of this generation shows an older copy of the store, which each upload then reports.
+      checkHosts(newest);
+    } else if (lastIndex > replica.getVisibleTail().getIndex() || lastIndex <= state.archived().index()) {
+      forkInstance("another history has written to it");
+    } else {
+      compareLastEntry(newest, isSameGeneration);
+    }
+  }
+
+  /** An earlier leader may have stored a manifest without committing it. */
+  private void compareLastEntry(Manifest newest, boolean isSameGeneration) {
+    runOnTree(tree -> newest.readLastEntry(tree.store(), tree.cache()), archived -> replica.getRaft()
+        .readVisibleEntries(new ReadTarget(ReadTarget.Key.INDEX, archived.getIndex()), 1, entries -> {
+          boolean isContained =
+              entries.isEmpty() ? isSameGeneration : ByteBufUtil.equals(entries.getFirst().frame(), archived.frame());
+          replica.scheduleTask(0, guardStep(isContained
+              ? () -> checkHosts(newest)
+              : () -> forkInstance("another history has written to it")));
+        }), failure -> onUnreadableManifest(failure, isSameGeneration));
+  }
+
+  private void checkHosts(Manifest newest) {
+    if (newest.isOfGeneration(getGenerationId())) {
+      continueAfter(newest, newest.writer().isEmpty());
+      return;
+    }
+    awaitHosts(() -> {
+      if (hosts.includesWriterOf(newest)) {
+        continueAfter(newest, true);
+      } else if (hosts.hasQuorum() || !hasFormat4()) {
+        forkInstance("other hosts wrote it, and may still run");
+      } else {
+        fail("most voters have not reported their hosts");
+      }
+    });
+  }
+
+  private void continueAfter(Manifest newest, boolean inspectsOthers) {
+    newest.writer().ifPresent(hosts::inheritIds);
+    replaced = newest.listReplaced();
+    if (inspectsOthers) {
+      inspectOtherInstances(false);
+    } else {
+      onClaimed.run();
+    }
+  }
+
+  /** Damage must not stop the uploads. {@code isOwn} tells whether only this history can have written the manifest. */
+  private void onUnreadableManifest(Failure failure, boolean isOwn) {
+    if (failure.code() != ErrorCode.CORRUPT_DATA) {
+      onFailure.accept(failure);
+    } else if (isOwn) {
+      inspectOtherInstances(false);
+    } else {
+      forkInstance(failure.message());
+    }
+  }
+
+  /** The pin precedes the read of the other floors, so no sweep that begins later deletes an inherited object. */
+  private void inspectOtherInstances(boolean storesPin) {
+    String pinKey = getState().pinKey();
+    runOnTree(tree -> (storesPin ? tree.store().putObject(pinKey, List.of(new byte[1]))
+        : CompletableFuture.completedFuture(null)).thenCompose(_ -> Manifest.readOthers(tree.store(), keys)),
+        others -> recordReplaced(others, storesPin ? () -> reconcileFloor(others) : onClaimed), onFailure);
+  }
+
+  /** A host runs one history of a log at a time, so another instance of these hosts has ended. */
+  private void recordReplaced(List<Manifest> others, Runnable next) {
+    List<Manifest> siblings = others.stream().filter(other -> other.descriptor().logId() == replica.getLogId()
+        && other.keys().getClusterId().equals(keys.getClusterId())).toList();
+    if (siblings.isEmpty()) {
+      next.run();
+      return;
+    }
+    awaitHosts(() -> {
+      List<ManifestWriter.ManifestId> earlier = replaced;
+      replaced = siblings.stream().filter(other -> earlier.contains(other.getId()) || hosts.includesWriterOf(other))
+          .map(Manifest::getId).toList();
+      next.run();
+    });
+  }
+
+  private void reconcileFloor(List<Manifest> others) {
+    long firstOffset = replica.getState().getFirstOffset();
+    long highestFloorOffset = others.stream().filter(other -> other.descriptor().firstOffset() == firstOffset)
+        .mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
+    long floorOffset = replica.getState().getFloor().offset();
+    runOnTree(tree -> InheritedObjects.findIntactOffset(tree, floorOffset, highestFloorOffset),
+        found -> found.ifPresentOrElse(intactOffset -> proposer
+            .proposeCommit(new LeaderCommand.SkipDeletedRecords(getState().epoch(), intactOffset), onClaimed),
+            onClaimed),
+        onFailure);
+  }
+
+  private void awaitHosts(Runnable next) {
+    hosts.queryVoters().thenRun(() -> replica.scheduleTask(0, guardStep(next)));
+  }
+
+  private <T> void runOnTree(Function<ArchiveTree, CompletableFuture<T>> operation, Consumer<T> onSuccess,
+      Consumer<Failure> onStepFailure) {
+    archive.runOnTree(operation, result -> guardStep(() -> onSuccess.accept(result)).run(),
+        failure -> guardStep(() -> onStepFailure.accept(failure)).run());
+  }
+
+  private Runnable guardStep(Runnable step) {
+    return () -> {
+      if (isCurrent.getAsBoolean()) {
+        step.run();
+      }
+    };
+  }
+
+  private void fail(String problem) {
+    onFailure.accept(replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, problem));
+  }
+
+  private boolean hasFormat4() {
+    return replica.context().nodeDirectory().getClusterFormat() >= FormatVersion.V4;
+  }
+
+  private long getGenerationId() {
+    return replica.getState().getGenerationId();
+  }
+
+  private ArchiveState getState() {
+    return archive.findState().orElseThrow();
+  }
+}

@@ -1,0 +1,73 @@
+package io.tidemark.server.archive;
+
+import io.tidemark.archive.Futures;
+import io.tidemark.archive.Manifest;
+import io.tidemark.archive.ManifestWriter;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.ArchiveMessage;
+import io.tidemark.protocol.model.NodeInfo;
+import io.tidemark.server.service.ReplicaAccess;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+
+/** The host ids of a log's voters, as one leadership learns them. */
+final class VoterHosts {
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+  private final ReplicaAccess replica;
+  private final Map<Integer, Long> reportedIdsByNodeId = new TreeMap<>();
+  private final Map<Integer, Long> inheritedIdsByNodeId = new TreeMap<>();
+  private CompletableFuture<?> survey = CompletableFuture.completedFuture(null);
+
+  VoterHosts(ArchiveAccess archive) {
+    replica = archive.replica();
+    reportedIdsByNodeId.put(replica.getNodeId(), archive.resources().getHostId());
+  }
+
+  /** Asks the voters that have not answered yet. Completes normally, on the event loop. */
+  CompletableFuture<?> queryVoters() {
+    if (survey.isDone() && replica.context().nodeDirectory().getClusterFormat() >= FormatVersion.V4) {
+      survey = Futures.runInParallel(replica.context().nodeDirectory().listDialedNodes(replica.getRaft().getMembership()
+          .voters().stream().filter(nodeId -> !reportedIdsByNodeId.containsKey(nodeId)).toList()), this::queryVoter);
+    }
+    return survey;
+  }
+
+  /** Returns whether enough voters have answered that a manifest of these hosts would name one of them. */
+  boolean hasQuorum() {
+    return replica.getRaft().getMembership().isQuorum(reportedIdsByNodeId::containsKey);
+  }
+
+  /** Returns whether one of the hosts wrote {@code manifest}. That of format 3 names none, but is older than a copy. */
+  boolean includesWriterOf(Manifest manifest) {
+    return reportedIdsByNodeId.values().stream().anyMatch(
+        hostId -> manifest.writer().map(writer -> writer.hostIdsByNodeId().containsValue(hostId)).orElse(hostId < 0));
+  }
+
+  /** Takes the ids of the voters that do not answer from an earlier manifest of the same hosts. */
+  void inheritIds(ManifestWriter writer) {
+    inheritedIdsByNodeId.putAll(writer.hostIdsByNodeId());
+  }
+
+  Map<Integer, Long> getIdsByNodeId() {
+    Map<Integer, Long> idsByNodeId = new TreeMap<>(inheritedIdsByNodeId);
+    idsByNodeId.putAll(reportedIdsByNodeId);
+    idsByNodeId.keySet().removeIf(
+        nodeId -> nodeId != replica.getNodeId() && !replica.getRaft().getMembership().voters().contains(nodeId));
+    return idsByNodeId;
+  }
+
+  private CompletableFuture<?> queryVoter(NodeInfo voter) {
+    CompletableFuture<Void> answered = new CompletableFuture<>();
+    replica.callPeer(voter, new ArchiveMessage.DescribeHost(replica.getLogId()), List.of(), TIMEOUT, (response, _) -> {
+      if (response instanceof ArchiveMessage.HostDescribed host) {
+        reportedIdsByNodeId.put(voter.nodeId(), host.hostId());
+      }
+      answered.complete(null);
+    });
+    return answered;
+  }
+}

@@ -1,0 +1,187 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.ArchiveReader;
+import io.tidemark.archive.ArchiveVerifier;
+import io.tidemark.archive.Manifest;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** An archived log whose disks are restored or copied, so that it has two histories. */
+class ArchiveHistoryTest extends ArchiveScenario {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void powerLossKeepsTheInstanceAndItsDeletions(int nodeCount) {
+    startWithLog(nodeCount);
+    appendAndArchive("a", 4);
+    String firstKey = listKeys("/entries/").getFirst();
+    // The leader stores a manifest that it cannot commit.
+    cluster.getObjectStore().refuseRequests(
+        (operation, key) -> operation == SimulatedObjectStore.Operation.LIST && key.endsWith("/manifests/"));
+    appendValue(log, "b");
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNodes().forEach(SimulatedNode::losePower);
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+
+    rebootAllHosts();
+    appendAndArchive("c", 1);
+    trimAndSweep(4);
+
+    assertThat(createReader().listManifests(LOG_NAME)).hasSize(1);
+    assertThat(readArchive("")).containsExactly("b", "c0");
+    assertThat(listKeys("/entries/")).doesNotContain(firstKey);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void copyOfAStoppedClusterNeitherHidesNorDeletesTheRecordsOfItsOriginal(int nodeCount) {
+    startWithLog(nodeCount);
+    appendAndArchive("a", 6);
+    ArchiveKeys original = createReader().selectManifest(LOG_NAME, "").keys();
+    cluster.getNodes().forEach(SimulatedNode::kill);
+
+    cluster.getNodes().forEach(node -> copies.add(cluster.startCopyAtOtherAddress(node.getNodeId())));
+    SimulatedClient copyClient = cluster.createClientOfCopy(copies.getFirst());
+    Response.LogLocation copy = awaitResult(copyClient.getAsyncClient().resolveLog(LOG_NAME, TIMEOUT));
+    awaitResult(copyClient.commitCommand(copy, new PolicyCommand.Trim(5)));
+    cluster.runFor(Duration.ofSeconds(10));
+    copies.forEach(SimulatedNode::kill);
+
+    assertThatThrownBy(() -> readArchive("")).hasMessageContainingAll("--instance", original.instance());
+    rebootAllHosts();
+    appendAndArchive("b", 1);
+    assertThat(readFromFloor()).hasSize(7);
+    assertThat(readArchive(original.instance())).hasSize(7);
+    assertThatThrownBy(() -> readArchive("")).hasMessageContaining("--instance").satisfies(error -> assertThat(
+        readArchive(error.getMessage().replaceFirst(".*" + original.instance() + " \\(site ([^,]+),.*", "$1")))
+        .hasSize(7));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void restoredDisksContinueInANewInstanceThatReplacesTheDiscardedOne(int nodeCount) {
+    startWithLog(nodeCount);
+    appendAndArchive("a", 2);
+    backUpAllNodes();
+    rebootAllHosts();
+    appendAndArchive("discarded", 3);
+    String discarded = createReader().selectManifest(LOG_NAME, "").keys().instance();
+
+    restoreDisksAndReboot();
+    appendAndArchive("b", 1);
+
+    assertThat(readArchive("")).containsExactly("a0", "a1", "b0");
+    assertThat(readArchive(discarded)).hasSize(5);
+  }
+
+  @Test
+  void archiveThatIsSetAgainAfterADiskRestoreReplacesTheDiscardedOne() {
+    startWithLog(3);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", "", "retain-bytes", "1MiB")));
+    backUpAllNodes();
+    IntStream.range(0, 10).forEach(_ -> appendValue(log, "discarded"));
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", SimulatedObjectStore.URI)));
+    appendAndArchive("discarded", 1);
+
+    restoreDisksAndReboot();
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", SimulatedObjectStore.URI)));
+    appendAndArchive("b", 1);
+
+    assertThat(readArchive("")).containsExactly("b0");
+  }
+
+  /** The disks of the backup have the last two of its eight records. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 11})
+  void restoredDisksGiveUpOnlyTheRecordsThatALaterCutHasDeleted(int cutOffset) {
+    startWithLog(3);
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+    appendAndArchive("a", 8);
+    backUpAllNodes();
+    long localFloorOffset = findState().orElseThrow().getLocalFloor().offset();
+    commitCommand(log, new ConsumerCommand.UnregisterConsumer("audit"));
+    appendAndArchive("discarded", 4);
+    trimAndSweep(cutOffset);
+
+    restoreDisksAndReboot();
+    appendAndArchive("b", 1);
+
+    long floorOffset = Math.min(cutOffset, localFloorOffset);
+    assertThat(findState().orElseThrow().getFloor().offset()).isPositive().isEqualTo(floorOffset);
+    assertThat(findState().orElseThrow().listEvictedConsumerNames()).containsExactly("audit");
+    assertThat(readArchive("")).hasSize((int) (9 - floorOffset)).isEqualTo(readFromFloor());
+  }
+
+  @Test
+  void instanceWithAManifestOfAHigherTermIsLeft() {
+    startWithLog(3);
+    appendAndArchive("a", 1);
+    Manifest foreign = createReader().selectManifest(LOG_NAME, "");
+    foreign.putManifest(cluster.getObjectStore().getDirectView(), ArchiveKeys.formatName(1L << 50, 1)).join();
+
+    appendAndArchive("b", 1);
+
+    assertThat(readArchive("")).containsExactly("a0", "b0");
+  }
+
+  @Test
+  void restoredLogDoesNotReplaceAnOriginalThatStillExists() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    Manifest original = createReader().selectManifest(LOG_NAME, "");
+    awaitResult(deleteLog(log));
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+    appendAndArchive("drill", 1);
+    assertThat(readArchive("")).containsExactly("a0", "drill0");
+
+    original.putManifest(cluster.getObjectStore().getDirectView(), ArchiveKeys.formatName(1L << 50, 1)).join();
+
+    assertThatThrownBy(() -> readArchive("")).hasMessageContaining("--instance");
+  }
+
+  @Test
+  void removedArchiveIsMarkedOnceTheStoreReturns() {
+    startWithLog(3);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("retain-bytes", "1MiB")));
+    appendAndArchive("a", 1);
+    ArchiveReader reader = createReader();
+    assertThat(reader.isClosed(reader.selectManifest(LOG_NAME, ""))).isFalse();
+    cluster.getObjectStore().refuseRequests((_, _) -> true);
+
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", "")));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(reader.isClosed(reader.selectManifest(LOG_NAME, ""))).isTrue();
+  }
+
+  private void backUpAllNodes() {
+    backUpNodes(cluster.getNodes().stream().map(SimulatedNode::getNodeId).toList());
+  }
+
+  /** Verifies every object that the selected instance needs, and returns its values. */
+  private List<String> readArchive(String instance) {
+    ArchiveReader reader = createReader();
+    Manifest manifest = reader.selectManifest(LOG_NAME, instance);
+    ArchiveVerifier.verifyInstance(reader, manifest);
+    List<String> values = new ArrayList<>();
+    reader.visitRecords(manifest, manifest.floorOffset(),
+        cursor -> values.add(new String(cursor.copyValue(), StandardCharsets.UTF_8).strip()));
+    return values;
+  }
+}
