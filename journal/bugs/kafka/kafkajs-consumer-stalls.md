@@ -15,4 +15,4 @@ would move kafkajs, but is a wrong answer.
 
 The suite can fail this way again: its driver names a rack, and catches the errors of its commits. Neither was changed.
 
-**Test.** `kafkajs-reads-after-failed-join.py` and `kafkajs-stays-on-dead-replica.py` in `fault-tests/known-issues/`, which are expected to fail.
+**Test.** `fault-tests/known-issues/kafkajs-reads-after-failed-join.py`, which is expected to fail. The second stall [is fixed](client-stays-on-dead-replica.md).

@@ -126,6 +126,11 @@ class FailoverTest {
   private static void checkFollower(TestCluster cluster, String log, int leaderId, int followerId) throws IOException {
     try (WireClient leader = cluster.connectTo(leaderId); WireClient follower = cluster.connectTo(followerId)) {
       Requests.identifyAsJavaClient(follower);
+      Requests.identifyAsJavaClient(leader);
+      try (WireClient unnamed = cluster.connectTo(leaderId)) {
+        FetchResponseData idle = unnamed.call(createFetch(log, 1, 500).setRackId("rack-" + followerId));
+        assertThat(getPartition(idle).preferredReadReplica()).isEqualTo(-1);
+      }
       FetchResponseData redirect = leader.call(createFetch(log, 1, 20_000).setRackId("rack-" + followerId));
       assertThat(getPartition(redirect).preferredReadReplica()).isEqualTo(followerId);
       FetchResponseData served = follower.call(createFetch(log, 0, 20_000).setRackId("rack-" + followerId));

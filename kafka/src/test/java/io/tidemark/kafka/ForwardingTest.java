@@ -118,7 +118,8 @@ class ForwardingTest {
       int sequence = 0;
       while (!transfer.isDone()) {
         long startNanos = System.nanoTime();
-        var response = produceBatch(client, "events", createBatch(producerId, 0, sequence, "a"));
+        var response = getPartition(
+            client.<ProduceResponseData>call(createProduce("events", createBatch(producerId, 0, sequence, "a")), 3));
         if (response.errorCode() == 0) {
           assertThat(response.baseOffset()).isEqualTo(sequence++);
         } else {

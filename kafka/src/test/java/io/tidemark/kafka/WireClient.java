@@ -3,6 +3,7 @@ package io.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.model.Address;
+import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -84,10 +85,23 @@ final class WireClient implements AutoCloseable {
   }
 
   void send(ApiMessage request, int version) {
+    sendBytes(encodeRequest(request, version));
+  }
+
+  /** Sends both requests in one segment, so that the second arrives before the first is answered. */
+  void sendTogether(ApiMessage first, ApiMessage second) {
+    var output = new ByteArrayOutputStream();
+    for (ApiMessage request : List.of(first, second)) {
+      output.writeBytes(encodeRequest(request, VERSIONS.get((int) request.apiKey()).getLast()));
+    }
+    sendBytes(output.toByteArray());
+  }
+
+  private byte[] encodeRequest(ApiMessage request, int version) {
     var header = new RequestHeader(ApiKeys.forId(request.apiKey()), (short) version, clientId, ++correlationId);
     openRequests.add(header);
     ByteBuffer frame = RequestUtils.serialize(header.data(), header.headerVersion(), request, (short) version);
-    sendBytes(ByteBuffer.allocate(Integer.BYTES + frame.remaining()).putInt(frame.remaining()).put(frame).array());
+    return ByteBuffer.allocate(Integer.BYTES + frame.remaining()).putInt(frame.remaining()).put(frame).array();
   }
 
   void sendBytes(byte[] bytes) {

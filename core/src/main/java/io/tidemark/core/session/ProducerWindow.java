@@ -1,5 +1,6 @@
 package io.tidemark.core.session;
 
+import io.tidemark.protocol.message.SessionResponse;
 import java.util.List;
 
 /**
@@ -12,4 +13,8 @@ import java.util.List;
  */
 public record ProducerWindow(int epoch, List<Long> baseOffsets, long endOffset, int nextSequence, long maxTimestamp) {
   public static final ProducerWindow EMPTY = new ProducerWindow(0, List.of(), 0, 0, 0);
+
+  public SessionResponse.ProducerDescribed toResponse() {
+    return new SessionResponse.ProducerDescribed(epoch, baseOffsets, nextSequence);
+  }
 }

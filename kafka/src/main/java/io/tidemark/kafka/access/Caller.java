@@ -249,6 +249,11 @@ public final class Caller {
     return cluster.getClusterFormat();
   }
 
+  /** Returns whether this node has just been stalled for so long that the client may have continued elsewhere. */
+  public boolean hasNodeStalled(long minNanos) {
+    return cluster.getRecentStallNanos() >= minNanos;
+  }
+
   public boolean hasReadQuota() {
     return cluster.getSecurity().getQuotas().hasReadQuota(identity);
   }

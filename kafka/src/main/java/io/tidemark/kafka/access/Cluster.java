@@ -51,6 +51,7 @@ public final class Cluster {
   private final SecureRandom random = new SecureRandom();
   private final Brokers brokers;
   private final InSyncReplicas inSyncReplicas;
+  private final StallDetector stallDetector;
   private final Isolation isolation = new Isolation(this::scheduleIsolationCheck);
   private final AtomicBoolean isIsolationCheckScheduled = new AtomicBoolean();
   private final AtomicBoolean isResolvingMetadataLog = new AtomicBoolean();
@@ -62,6 +63,8 @@ public final class Cluster {
     client = node.getClient();
     brokers = new Brokers(node.getNodeDirectory(), config.nodeId());
     inSyncReplicas = new InSyncReplicas(client, brokers);
+    stallDetector = new StallDetector(client.getEventLoop().getNanoTime());
+    stallDetector.start(client.getEventLoop());
   }
 
   public NodeConfig getConfig() {
@@ -187,6 +190,10 @@ public final class Cluster {
             : createToken();
     return catchFailure(client.callLeader(toDialed(location),
         new LogRequest.Control(location.logId(), token, actor, command), CALL_TIMEOUT));
+  }
+
+  long getRecentStallNanos() {
+    return stallDetector.getRecentStallNanos(getEventLoop().getNanoTime());
   }
 
   public long createToken() {

@@ -57,10 +57,13 @@ final class InSyncReplicas {
         .filter(node -> node.nodeId() == leaderId).findFirst().map(node -> probeReplica(location.logId(), node))
         .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
     return leaderStatus.thenCompose(leader -> {
-      List<NodeInfo> followers = location.replicas().stream().filter(node -> leader.isPresent()
-          && node.nodeId() != leaderId && !brokers.isDown(node.nodeId())
-          && !leader.get().silentFollowerIds().contains(node.nodeId())).toList();
-      return Futures.mapAll(followers, node -> checkFollower(location.logId(), node, leader.orElseThrow())
+      List<NodeInfo> followers = location.replicas().stream().filter(node -> node.nodeId() != leaderId
+          && !brokers.isDown(node.nodeId())
+          && leader.filter(status -> status.silentFollowerIds().contains(node.nodeId())).isEmpty()).toList();
+      // If only this node cannot reach the leader, the other replicas still follow it.
+      return Futures.mapAll(followers, node -> leader.map(status -> checkFollower(location.logId(), node, status))
+          .orElseGet(() -> probeReplica(location.logId(), node).thenApply(follower -> node.nodeId() != brokers.ownId()
+              && follower.filter(status -> isServing(status) && status.leaderId() == leaderId).isPresent()))
           .thenApply(isInSync -> isInSync && nodeIds.add(node.nodeId())));
     }).thenApply(_ -> nodeIds);
   }

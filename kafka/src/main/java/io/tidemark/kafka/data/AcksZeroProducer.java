@@ -16,6 +16,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
 
 /**
@@ -26,6 +27,8 @@ import java.util.function.UnaryOperator;
 final class AcksZeroProducer {
   /** Below the request timeouts of clients, which would otherwise continue on a second connection. */
   private static final long RETRY_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+  private static final long MIN_STALL_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** Numbers the batches of one log. */
   private final class Session {
@@ -64,17 +67,29 @@ final class AcksZeroProducer {
     this.producerIds = producerIds;
   }
 
+  /** Returns the stall of this node after which a client with the request timeout {@code timeoutMillis} may be gone. */
+  static long computeMaxStallNanos(int timeoutMillis) {
+    return timeoutMillis <= 0 ? RETRY_TIMEOUT_NANOS
+        : Math.clamp(TimeUnit.MILLISECONDS.toNanos(timeoutMillis) * 3 / 4, MIN_STALL_NANOS, RETRY_TIMEOUT_NANOS);
+  }
+
   /** A failure leaves a gap in the sequences, so the batches that are submitted after it get a new producer id. */
-  CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf batch, int recordCount) {
+  CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf batch, int recordCount,
+      long maxStallNanos) {
     Session session = sessionsByLogId.computeIfAbsent(location.logId(), _ -> new Session());
     CompletableFuture<Response> result = new CompletableFuture<>();
     sendAttempt(location, session, session.addBatch(recordCount), batch.retain(),
-        caller.getChannel().getEventLoop().getNanoTime() + RETRY_TIMEOUT_NANOS, result);
+        caller.getChannel().getEventLoop().getNanoTime() + RETRY_TIMEOUT_NANOS, maxStallNanos, result);
     return result.whenComplete((_, _) -> batch.release());
   }
 
   private void sendAttempt(Response.LogLocation location, Session session, long batchIndex, ByteBuf batch,
-      long deadlineNanos, CompletableFuture<Response> result) {
+      long deadlineNanos, long maxStallNanos, CompletableFuture<Response> result) {
+    if (caller.hasNodeStalled(maxStallNanos)) {
+      result.complete(Failure.of(ErrorCode.CLOSED,
+          "this node was stalled, and the producer may have stored later records through another"));
+      return;
+    }
     NativeChannel channel = caller.getChannel();
     LogRequest.ProducerSequence sequence = Objects.requireNonNull(session.pendingSequences.get(batchIndex));
     var request = new LogRequest.Produce(location.logId(), 0, Optional.of(sequence));
@@ -89,7 +104,7 @@ final class AcksZeroProducer {
           session.possiblyStoredIndexes.add(batchIndex);
         }
         new BatchRetrier(caller).scheduleRetry(batch,
-            () -> sendAttempt(location, session, batchIndex, batch, deadlineNanos, result));
+            () -> sendAttempt(location, session, batchIndex, batch, deadlineNanos, maxStallNanos, result));
       } else {
         session.pendingSequences.remove(batchIndex);
         session.possiblyStoredIndexes.remove(batchIndex);

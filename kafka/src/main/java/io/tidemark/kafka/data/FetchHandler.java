@@ -196,14 +196,8 @@ public final class FetchHandler {
           && source.buffer().getVisibleOffset() >= 0 && !cluster.holdsReplica(source.logId())) {
         return new FetchResult(KafkaError.NONE, -1, RackRouter.NO_REPLICA, List.of());
       }
-      KafkaError error = translateFailure(request, source.partition(), failure);
-      if (error == KafkaError.NOT_LEADER_OR_FOLLOWER && source.buffer() != null && !request.rack().isEmpty()) {
-        if (router.hasReplica(source.logId())) {
-          return new FetchResult(KafkaError.NONE, -1, router.takeReplica(source.logId()), List.of());
-        }
-        router.searchSubstitute(source.partition(), source.logId());
-      }
-      return new FetchResult(error, -1, RackRouter.NO_REPLICA, List.of());
+      return new FetchResult(translateFailure(request, source.partition(), failure), -1, RackRouter.NO_REPLICA,
+          List.of());
     }
     FetchBuffer buffer = Objects.requireNonNull(source.buffer());
     int preferredId = router.takeReplica(source.logId());

@@ -14,6 +14,7 @@ import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -26,6 +27,7 @@ import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,8 @@ public final class ProduceHandler {
   private static final String DEAD_LETTER_CLIENT_ID_PREFIX = "connector-dlq-producer-";
   public static final String NO_TRANSACTIONS = "Tidemark has no transactions; remove transactional.id";
 
+  private record Options(Request request, boolean isTransactional, int acks, int timeoutMillis) {}
+
   private record Outcome(KafkaError error, long baseOffset, @Nullable String message) {}
 
   private final Caller caller;
@@ -46,12 +50,17 @@ public final class ProduceHandler {
   private final EpochStartGuard epochStartGuard = new EpochStartGuard();
   private final EarlierBatches earlierBatches;
   private final ClientSoftware software;
+  private final RedistributionGuard redistributionGuard;
+  private CompletableFuture<List<Partition<Outcome>>> lastRequest = CompletableFuture.completedFuture(List.of());
+  /** Of the clients that name no software, only Sarama sends the first version with record batches. */
+  private boolean isSarama;
   private boolean resolving;
 
   public ProduceHandler(Caller caller, Refusals refusals, ProducerIds producerIds, ClientSoftware software) {
     this.software = software;
     this.caller = caller;
     this.refusals = refusals;
+    redistributionGuard = new RedistributionGuard(caller);
     earlierBatches = new EarlierBatches(caller);
     acksZeroProducer = new AcksZeroProducer(caller, producerIds);
   }
@@ -78,21 +87,66 @@ public final class ProduceHandler {
     }
     boolean isTransactional = request.readNullableString() != null;
     int acks = request.readShort();
-    request.skipBytes(Integer.BYTES); // The timeout: a leader without a majority steps down, and answers then.
+    // The timeout bounds no wait: a leader without a majority steps down, and answers then.
+    var options = new Options(request, isTransactional, acks, request.readInt());
     List<Partition<ByteBuf>> batches = request.readPartitions(request::readSlice);
+    isSarama = software == ClientSoftware.UNNAMED && request.getVersion() == FIRST_SERVED_VERSION;
+    boolean mayRedistribute = software == ClientSoftware.UNNAMED && !isSarama && acks != 0
+        && caller.getClusterFormat() >= FormatVersion.V4;
     resolving = false;
+    lastRequest = mayRedistribute && redistributionGuard.startRequest(batches) ? checkAndSubmitAll(options, batches)
+        : submitAll(options, batches, mayRedistribute);
+    return lastRequest.thenApply(outcomes -> acks == 0 ? Reply.NONE : createReply(outcomes));
+  }
+
+  /** A client that awaits each response sends the next request early only after a timeout. */
+  public void recordOverlap() {
+    redistributionGuard.recordOverlap();
+  }
+
+  static ProducerHeader readHeader(ByteBuf batch) {
+    return batch.readableBytes() < RecordBatches.HEADER_BYTES
+        ? ProducerHeader.UNKNOWN
+        : ProducerHeader.readHeader(batch, batch.readerIndex());
+  }
+
+  private CompletableFuture<List<Partition<Outcome>>> checkAndSubmitAll(Options options,
+      List<Partition<ByteBuf>> batches) {
+    resolving = true;
+    batches.forEach(batch -> batch.value().retain());
+    return lastRequest.thenComposeAsync(_ -> redistributionGuard.checkRequest(batches), caller.getChannel())
+        .thenComposeAsync(response -> response instanceof Failure failure
+            ? CompletableFuture.completedFuture(batches.stream().map(
+                batch -> batch.withValue(new Outcome(KafkaError.NOT_LEADER_OR_FOLLOWER, -1, failure.message())))
+                .toList())
+            : submitAll(options, batches, true), caller.getChannel())
+        .whenComplete((_, _) -> batches.forEach(batch -> batch.value().release()));
+  }
+
+  private CompletableFuture<List<Partition<Outcome>>> submitAll(Options options, List<Partition<ByteBuf>> batches,
+      boolean mayRedistribute) {
+    Consumer<Boolean> recordOutcome = mayRedistribute ? redistributionGuard.recordSubmission(batches) : _ -> {};
+    Request request = options.request();
     return Futures.mapPartitions(batches, batch -> {
-      ByteBuf bytes = batch.value();
-      ProducerHeader header = bytes.readableBytes() < RecordBatches.HEADER_BYTES
-          ? ProducerHeader.UNKNOWN
-          : ProducerHeader.readHeader(bytes, bytes.readerIndex());
-      CompletableFuture<Response> result = isTransactional
+      ProducerHeader header = readHeader(batch.value());
+      CompletableFuture<Response> result = options.isTransactional()
           ? CompletableFuture.completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, NO_TRANSACTIONS))
-          : submitWhenResolved(batch, location -> acks == 0 || isDeadLetter(request, header)
-              ? acksZeroProducer.submitBatch(location, bytes, header.recordCount())
-              : submitBatch(location, bytes, header));
-      return result.thenApply(response -> translateResponse(request, batch.formatKey(), acks, header, response));
-    }).thenApply(outcomes -> acks == 0 ? Reply.NONE : createReply(outcomes));
+          : submitWhenResolved(batch, location -> selectSubmission(options, location, batch.value(), header));
+      return result
+          .thenApply(response -> translateResponse(request, batch.formatKey(), options.acks(), header, response));
+    }).thenApplyAsync(outcomes -> {
+      recordOutcome.accept(outcomes.stream().allMatch(outcome -> outcome.value().error() == KafkaError.NONE));
+      return outcomes;
+    }, caller.getChannel());
+  }
+
+  private CompletableFuture<Response> selectSubmission(Options options, Response.LogLocation location, ByteBuf bytes,
+      ProducerHeader header) {
+    if (options.acks() == 0 || isDeadLetter(options.request(), header)) {
+      return acksZeroProducer.submitBatch(location, bytes, header.recordCount(),
+          options.acks() == 0 ? AcksZeroProducer.computeMaxStallNanos(options.timeoutMillis()) : Long.MAX_VALUE);
+    }
+    return submitBatch(location, bytes, header);
   }
 
   /**
@@ -204,12 +258,17 @@ public final class ProduceHandler {
         software == ClientSoftware.UNNAMED && location.partitionCount() > 1 && header.producerId() >= 0
             ? new BatchRetrier(caller).submitBatch(produce, bytes)
             : caller.getChannel().submitRequest(produce, bytes);
+    if (isSarama && header.producerId() >= 0 && caller.getClusterFormat() >= FormatVersion.V4) {
+      result = new RegroupedRetries(caller).completeOverlap(location, bytes, header, result);
+    }
     return result.thenApply(response -> {
       if (response instanceof SessionResponse.Appended appended
           && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
         acknowledged.addBatch(location.logId(), header, appended);
-      } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP && isEarliestRetry) {
-        // Retries may never fill this gap. After a permanent error the client raises its epoch.
+      } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP && isEarliestRetry
+          && !isSarama) {
+        // Retries may never fill this gap. After a permanent error the client raises its epoch. Sarama does not, and
+        // it can send a batch twice before its predecessor.
         epochStartGuard.recordPermanentFailure(location.logId(), header);
         return Failure.of(ErrorCode.INVALID_ARGUMENT, "the records of producer " + header.producerId()
             + " before sequence " + header.sequence() + " are missing, as in a restored or re-created log; "

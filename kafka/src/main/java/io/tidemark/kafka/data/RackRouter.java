@@ -3,22 +3,17 @@ package io.tidemark.kafka.data;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
-import io.tidemark.kafka.access.Isolation;
 import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.kafka.access.ProxyBrokers;
-import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
@@ -35,24 +30,27 @@ final class RackRouter {
   private record Search(long startNanos, long intervalNanos) {}
 
   private final Cluster cluster;
-  private final Caller caller;
   private final ProxyBrokers proxies;
   private final NativeChannel channel;
   private final Runnable onReplicaFound;
   private final Map<Long, Search> searchesByLogId = new HashMap<>();
   private final Map<Long, Integer> replicaIdsByLogId = new HashMap<>();
-  private final Set<Long> searchedLogIds = new HashSet<>();
 
   RackRouter(Cluster cluster, Caller caller, ProxyBrokers proxies, Runnable onReplicaFound) {
     this.cluster = cluster;
-    this.caller = caller;
     this.proxies = proxies;
     channel = caller.getChannel();
     this.onReplicaFound = onReplicaFound;
   }
 
-  /** Prefers a read proxy on the consumer's host or in its rack, and then a replica in its rack. */
+  /**
+   * Prefers a read proxy on the consumer's host or in its rack, and then a replica in its rack. A client that would
+   * stay with a stopped one is not redirected.
+   */
   void searchReplica(Response.LogLocation location, String rack) {
+    if (!proxies.software().leavesStoppedReplica()) {
+      return;
+    }
     long now = channel.getEventLoop().getNanoTime();
     Search last = searchesByLogId.get(location.logId());
     if (last != null && now - last.startNanos() < last.intervalNanos()) {
@@ -85,34 +83,6 @@ final class RackRouter {
             onReplicaFound.run();
           }
         }, channel);
-  }
-
-  /**
-   * Finds another node for a consumer that this one cannot serve. librdkafka 2.0 and kafkajs stay with a preferred
-   * replica through its errors for five minutes, unless it names another.
-   */
-  void searchSubstitute(Partition<?> partition, long logId) {
-    if (!searchedLogIds.add(logId)) {
-      return;
-    }
-    caller.lookUpPartition(partition).thenCompose(response -> response instanceof Response.LogLocation location
-        ? findSubstitute(location)
-        : CompletableFuture.completedFuture(Optional.<NodeInfo>empty())).thenAcceptAsync(substitute -> {
-          searchedLogIds.remove(logId);
-          substitute.map(NodeInfo::nodeId).filter(nodeId -> nodeId != cluster.getConfig().nodeId())
-              .ifPresent(nodeId -> replicaIdsByLogId.put(logId, nodeId));
-        }, channel);
-  }
-
-  /** An isolated node knows no leader, and names a replica that it cannot reach but the client may. */
-  private CompletableFuture<Optional<NodeInfo>> findSubstitute(Response.LogLocation location) {
-    return cluster.findLeader(location).thenCompose(leader -> cluster.checkIsolation(leader.isPresent())
-        .thenApply(isolation -> isolation.filter(Isolation.Probe::hasSilentReplica).map(probe -> {
-          List<NodeInfo> candidates = cluster.listBrokersBeyond(probe).stream()
-              .filter(node -> location.replicas().stream().anyMatch(replica -> replica.nodeId() == node.nodeId()))
-              .toList();
-          return candidates.isEmpty() ? null : candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
-        }).or(() -> leader)));
   }
 
   boolean hasReplica(long logId) {

@@ -3,6 +3,7 @@ package io.tidemark.kafka.group;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
@@ -28,7 +29,7 @@ final class ConsumerScan {
   static CompletableFuture<Optional<List<String>>> listNames(Caller caller) {
     return queryAllLogs(caller, new Query.ListConsumers(), ConsumerResponse.ConsumerList.class)
         .thenApply(answers -> answers.map(lists -> lists.stream().flatMap(list -> list.value().consumers().stream())
-            .map(ConsumerInfo::name).toList()));
+            .map(ConsumerInfo::name).map(ShardNames::getConsumerName).toList()));
   }
 
   private static <T> CompletableFuture<Optional<List<Answer<T>>>> queryAllLogs(Caller caller, Query query,

@@ -32,6 +32,8 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
   /** Lets the response leave first. */
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
 
+  private record Candidate(int id, long laggingCount, long missingCount) {}
+
   private record ListedBroker(int id, Address address, String rack) {}
 
   /** {@code error} is that of the whole topic. */
@@ -150,15 +152,20 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
         .toList();
   }
 
-  /** A lagging replica may fail fetches, and a missing one costs a hop, so the leader with the fewest is chosen. */
-  private static int selectSingleBroker(List<PartitionState> partitions) {
-    return partitions.stream().map(PartitionState::leaderId).filter(id -> id >= 0).distinct()
-        .min(Comparator
-            .<Integer>comparingLong(id -> partitions.stream().filter(partition -> partition.isLagging(id)).count())
-            .thenComparingLong(
-                id -> partitions.stream().filter(partition -> !partition.replicaIds().contains(id)).count())
-            .thenComparing(Comparator.naturalOrder()))
-        .orElse(-1);
+  /**
+   * A lagging replica may fail fetches, or be cut off from its leader, so the broker with the fewest of those is
+   * chosen. A leader saves a hop, and so does each replica.
+   */
+  private int selectSingleBroker(List<PartitionState> partitions) {
+    Set<Integer> leaderIds = partitions.stream().map(PartitionState::leaderId).collect(Collectors.toSet());
+    return partitions.stream().flatMap(partition -> partition.inSyncIds().stream()).distinct()
+        .filter(id -> cluster.getBrokers().findBroker(id).isPresent())
+        .map(id -> new Candidate(id, partitions.stream().filter(partition -> partition.isLagging(id)).count(),
+            partitions.stream().filter(partition -> !partition.replicaIds().contains(id)).count()))
+        .min(Comparator.comparingLong(Candidate::laggingCount)
+            .thenComparing(candidate -> !leaderIds.contains(candidate.id()))
+            .thenComparingLong(Candidate::missingCount).thenComparingInt(Candidate::id))
+        .map(Candidate::id).orElse(-1);
   }
 
   private void writeMetadata(ResponseWriter output, List<NodeInfo> nodes, List<ProxyBrokers.Broker> listedProxies,

@@ -57,6 +57,10 @@ public sealed interface Query {
   @WireTag(133)
   record ListSessions(String afterName) implements Query {}
 
+  /** Asks about a Kafka producer. Answered with {@link SessionResponse.ProducerDescribed}. Needs format 4. */
+  @WireTag(149)
+  record DescribeProducer(long producerId) implements Query {}
+
   /** Answered with {@link Response.Settings}. */
   @WireTag(10)
   record GetSettings() implements RetentionQuery {}

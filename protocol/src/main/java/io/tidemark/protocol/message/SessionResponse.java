@@ -56,6 +56,14 @@ public sealed interface SessionResponse extends Response {
     }
   }
 
+  /**
+   * The last stored batches of a Kafka producer.
+   *
+   * @param baseOffsets in increasing order; empty if the log does not know the producer
+   */
+  @WireTag(149)
+  record ProducerDescribed(int epoch, List<Long> baseOffsets, int nextSequence) implements SessionResponse {}
+
   @WireTag(133)
   record SessionList(List<SessionInfo> sessions) implements SessionResponse {}
 

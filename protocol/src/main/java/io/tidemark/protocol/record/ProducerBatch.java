@@ -2,6 +2,7 @@ package io.tidemark.protocol.record;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.MalformedDataException;
+import java.util.BitSet;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -39,6 +40,18 @@ public record ProducerBatch(long producerId, int epoch, int sequence, int record
     }
     return new ProducerBatch(producerId, header.epoch(), sequence, header.recordCount(), hasher.getHash(),
         largestRecordBytes);
+  }
+
+  /** Writes the batch that its producer would have sent for the records of {@code batch} from {@code firstIndex} on. */
+  public static ByteBuf copySuffix(ByteBuf batch, int firstIndex, ByteBuf output) {
+    BitSet removedIndexes = new BitSet();
+    removedIndexes.set(0, firstIndex);
+    int startIndex = output.writerIndex();
+    RecordBatches.copyBatchWithout(batch, removedIndexes, output);
+    ProducerHeader header = ProducerHeader.readHeader(batch, batch.readerIndex());
+    header.writeProducer(output, startIndex, (header.sequence() + firstIndex) & Integer.MAX_VALUE);
+    RecordBatches.setLengthAndChecksum(output, startIndex);
+    return output;
   }
 
   /** Returns this batch under an id and a sequence other than those in its header. */

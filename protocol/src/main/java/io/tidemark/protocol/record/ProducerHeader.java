@@ -17,6 +17,12 @@ public record ProducerHeader(long producerId, int epoch, int sequence, int recor
   private static final int PRODUCER_EPOCH_INDEX = 51;
   private static final int BASE_SEQUENCE_INDEX = 53;
 
+  /** Sets the producer, epoch and sequence of the batch at {@code index}. Its checksum must be set afterwards. */
+  void writeProducer(ByteBuf buffer, int index, int firstSequence) {
+    buffer.setLong(index + PRODUCER_ID_INDEX, producerId).setShort(index + PRODUCER_EPOCH_INDEX, epoch)
+        .setInt(index + BASE_SEQUENCE_INDEX, firstSequence);
+  }
+
   /** Reads the header that starts at {@code index}, without validating it. */
   public static ProducerHeader readHeader(ByteBuf buffer, int index) {
     long firstTimestamp = buffer.getLong(index + RecordBatches.BASE_TIMESTAMP_INDEX);

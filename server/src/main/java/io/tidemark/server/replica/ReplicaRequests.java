@@ -182,6 +182,7 @@ final class ReplicaRequests {
       case Query.CheckArchiveClosed _ -> responder.respond(archive.checkClosed());
       case Query.ListNumberedBatches list -> listNumberedBatches(list, responder);
       case Query.ListSessions list -> responder.respond(replica.listSessions(list.afterName()));
+      case Query.DescribeProducer query -> responder.respond(replica.describeProducer(query.producerId()).toResponse());
       case Query.RetentionQuery _ -> delegateRequest(inspect, Unpooled.EMPTY_BUFFER, responder);
     }
   }

@@ -1,0 +1,80 @@
+package io.tidemark.kafka.data;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.tidemark.core.session.ProducerTable;
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.Futures;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.record.ProducerBatch;
+import io.tidemark.protocol.record.ProducerHeader;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Completes the retries of Sarama, which never recovers from a refusal. After a lost connection it groups its records
+ * anew under their original sequences, so that a retry can overlap stored batches.
+ */
+record RegroupedRetries(Caller caller) {
+  private static final Response STORED = new SessionResponse.Appended(ProducerTable.UNKNOWN_OFFSET);
+
+  /** Completes on the loop with the outcome of {@code attempt}, unless that is the refusal of an overlap. */
+  CompletableFuture<Response> completeOverlap(Response.LogLocation location, ByteBuf batch, ProducerHeader header,
+      CompletableFuture<Response> attempt) {
+    batch.retain();
+    return attempt.thenCompose(response -> mayBeOverlap(response) ? completeBatch(location, batch, header, response)
+        : CompletableFuture.completedFuture(response))
+        .whenCompleteAsync((_, _) -> batch.release(), caller.getChannel());
+  }
+
+  private static boolean mayBeOverlap(Response response) {
+    return response instanceof Failure failure
+        && (failure.code() == ErrorCode.INVALID_ARGUMENT || failure.code() == ErrorCode.OUTCOME_UNKNOWN);
+  }
+
+  /**
+   * Stores the records of {@code batch} that follow the stored ones, if the others equal those. Otherwise completes
+   * with {@code refusal}.
+   */
+  private CompletableFuture<Response> completeBatch(Response.LogLocation location, ByteBuf batch, ProducerHeader header,
+      Response refusal) {
+    return Futures.chainResponse(caller.queryLog(location, new Query.DescribeProducer(header.producerId())),
+        SessionResponse.ProducerDescribed.class, producer -> {
+          int overlapCount = (producer.nextSequence() - header.sequence()) & Integer.MAX_VALUE;
+          if (producer.epoch() != header.epoch() || overlapCount == 0) {
+            return CompletableFuture.completedFuture(refusal);
+          }
+          var stored = new StoredRecords(caller, location.logId());
+          return stored.readBatches(producer.baseOffsets(), overlapCount)
+              .thenComposeAsync(response -> response instanceof Failure ? CompletableFuture.completedFuture(response)
+                  : submitSuffix(location, batch, stored.getDigests(), overlapCount, refusal), caller.getChannel());
+        });
+  }
+
+  private CompletableFuture<Response> submitSuffix(Response.LogLocation location, ByteBuf batch,
+      List<StoredRecords.Digest> stored, int overlapCount, Response refusal) {
+    int startIndex = stored.size() - overlapCount;
+    if (startIndex < 0) {
+      return CompletableFuture.completedFuture(refusal);
+    }
+    List<StoredRecords.Digest> sent = StoredRecords.computeDigests(batch);
+    int commonCount = Math.min(overlapCount, sent.size());
+    if (!sent.subList(0, commonCount).equals(stored.subList(startIndex, startIndex + commonCount))) {
+      return CompletableFuture.completedFuture(refusal);
+    }
+    if (commonCount == sent.size()) {
+      return CompletableFuture.completedFuture(STORED);
+    }
+    ByteBuf suffix = ProducerBatch.copySuffix(batch, commonCount, Unpooled.buffer());
+    // Another attempt may have stored further records meanwhile, which the client's next retry finds.
+    return caller.getChannel().submitRequest(new LogRequest.Produce(location.logId()), suffix)
+        .thenApply(response -> mayBeOverlap(response) ? Failure.of(ErrorCode.OVERLOADED, ((Failure) response).message())
+            : response instanceof Failure ? response : STORED)
+        .whenComplete((_, _) -> suffix.release());
+  }
+}

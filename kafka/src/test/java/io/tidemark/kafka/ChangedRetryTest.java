@@ -1,0 +1,167 @@
+package io.tidemark.kafka;
+
+import static io.tidemark.kafka.Requests.allocateProducerId;
+import static io.tidemark.kafka.Requests.createBatch;
+import static io.tidemark.kafka.Requests.createProduce;
+import static io.tidemark.kafka.Requests.getPartition;
+import static io.tidemark.kafka.TestCluster.repeatUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.common.message.ProduceRequestData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+
+/** Retries that differ from their first attempt: kafkajs moves records to other partitions, and Sarama regroups. */
+@ExtendWith(SharedCluster.class)
+class ChangedRetryTest {
+  private static final int SARAMA_VERSION = 3;
+
+  private TestCluster cluster;
+  private WireClient client;
+  private long producerId;
+
+  @BeforeEach
+  void connect(TestCluster sharedCluster) {
+    cluster = sharedCluster;
+    client = cluster.connectTo(1);
+    producerId = allocateProducerId(client);
+  }
+
+  @AfterEach
+  void disconnect() throws IOException {
+    client.close();
+  }
+
+  @Test
+  void refusesAKeylessRecordInAnotherPartitionUntilTheRotationReturns() throws IOException {
+    String topic = createTopic("rotated");
+    storeRecord(topic, 0, 0, "a");
+    reconnect();
+
+    assertThat(sendRecord(topic, 1, 0, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(sendRecord(topic, 2, 0, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    storeRecord(topic, 0, 0, "a");
+    storeRecord(topic, 1, 0, "b");
+    assertThat(listEndOffsets(topic)).containsExactly(1L, 1L, 0L);
+  }
+
+  @Test
+  void refusesARetryThatFollowsATimeoutOnTheSameConnection() {
+    String topic = createTopic("overlapped");
+    storeRecord(topic, 2, 0, "first");
+    client.sendTogether(createRequest(topic, 0, 0, "a"), createRequest(topic, 1, 0, "a"));
+    client.receive();
+
+    assertThat(getPartition(client.<ProduceResponseData>receive()).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(cluster.getEndOffset(topic + ":1")).isZero();
+  }
+
+  @Test
+  void takesNoRequestAsAcknowledgedThatHasWaitedBehindAnother() throws IOException {
+    String topic = createTopic("abandoned");
+    storeRecord(topic, 2, 0, "first");
+    try (WireClient other = cluster.connectTo(1)) {
+      repeatUntil(() -> getPartition(other.<ProduceResponseData>call(createRequest(topic, 0, 0, "a"))),
+          response -> response.errorCode() == 0);
+    }
+    client.sendTogether(createRequest(topic, 0, 0, "a"), createRequest(topic, 0, 0, "a"));
+    client.receive();
+    client.receive();
+
+    assertThat(sendRecord(topic, 1, 0, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void refusesARetryOnAnEarlierConnection() throws IOException {
+    String topic = createTopic("returned");
+    storeRecord(topic, 1, 0, "first");
+    WireClient earlier = client;
+    client = cluster.connectTo(1);
+    storeRecord(topic, 1, 1, "second");
+    storeRecord(topic, 0, 0, "a");
+    client.close();
+    client = earlier;
+
+    assertThat(sendRecord(topic, 1, 2, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void storesEqualRecordsOnceTheSequenceShowsThatTheEarlierOneWasAcknowledged() throws IOException {
+    String topic = createTopic("repeated");
+    storeRecord(topic, 0, 0, "a");
+    reconnect();
+
+    storeRecord(topic, 0, 1, "a");
+    storeRecord(topic, 1, 0, "a");
+    assertThat(listEndOffsets(topic)).containsExactly(2L, 1L, 0L);
+  }
+
+  @Test
+  void storesOnlyTheNewRecordsOfARegroupedRetry() {
+    String log = cluster.createLog(0);
+    assertThat(sendAsSarama(log, 0, "a", "b")).isEqualTo(Errors.NONE);
+    assertThat(sendAsSarama(log, 2, "c")).isEqualTo(Errors.NONE);
+
+    assertThat(sendAsSarama(log, 0, "a")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(sendAsSarama(log, 1, "b", "other", "d")).isEqualTo(Errors.INVALID_RECORD);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(sendAsSarama(log, 1, "b", "c", "d", "e")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+      assertThat(sendAsSarama(log, 6, "g")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    }
+    assertThat(sendAsSarama(log, 5, "f")).isEqualTo(Errors.NONE);
+
+    List<String> values = new ArrayList<>();
+    while (values.size() < cluster.getEndOffset(log)) {
+      ((MemoryRecords) Requests.fetchRecords(client, log, values.size()).records()).records()
+          .forEach(record -> values.add(Utils.utf8(record.value())));
+    }
+    assertThat(values).containsExactly("a", "b", "c", "d", "e", "f");
+  }
+
+  private String createTopic(String name) {
+    cluster.getAdmin().createPartitionedLog(name, 3, Map.of("max-bytes", "16MiB"));
+    return name;
+  }
+
+  private void reconnect() throws IOException {
+    client.close();
+    client = cluster.connectTo(1);
+  }
+
+  private List<Long> listEndOffsets(String topic) {
+    return IntStream.range(0, 3).mapToObj(index -> cluster.getEndOffset(topic + ":" + index)).toList();
+  }
+
+  private ProduceRequestData createRequest(String topic, int partitionIndex, int sequence, String value) {
+    ProduceRequestData request = createProduce(topic, createBatch(producerId, 0, sequence, value));
+    request.topicData().iterator().next().partitionData().getFirst().setIndex(partitionIndex);
+    return request;
+  }
+
+  private Errors sendRecord(String topic, int partitionIndex, int sequence, String value) {
+    ProduceResponseData response = client.call(createRequest(topic, partitionIndex, sequence, value));
+    return Errors.forCode(getPartition(response).errorCode());
+  }
+
+  private void storeRecord(String topic, int partitionIndex, int sequence, String value) {
+    repeatUntil(() -> sendRecord(topic, partitionIndex, sequence, value), Errors.NONE::equals);
+  }
+
+  private Errors sendAsSarama(String log, int sequence, String... values) {
+    ProduceResponseData response =
+        client.call(createProduce(log, createBatch(producerId, 0, sequence, values)), SARAMA_VERSION);
+    return Errors.forCode(getPartition(response).errorCode());
+  }
+}
