@@ -123,9 +123,12 @@ public final class OutboxRunner {
     offsets.forEach(CompletableFuture::join);
   }
 
-  /** The SQLSTATE classes are connection exception, transaction rollback, resources and operator intervention. */
+  /**
+   * The SQLSTATE classes are connection exception, transaction rollback, resources and operator intervention. State
+   * 25006 is a write to a read-only database, such as a standby that a failover has yet to promote.
+   */
   private static boolean isTransient(SQLException exception) {
     return exception instanceof SQLTransientException
-        || Stream.of("08", "40", "53", "57").anyMatch(Objects.toString(exception.getSQLState())::startsWith);
+        || Stream.of("08", "25006", "40", "53", "57").anyMatch(Objects.toString(exception.getSQLState())::startsWith);
   }
 }
