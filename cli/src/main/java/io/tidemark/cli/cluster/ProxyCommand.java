@@ -53,7 +53,10 @@ public final class ProxyCommand extends BaseCommand {
 
   private ProxyConfig loadConfig() throws IOException {
     Map<String, String> settings = new HashMap<>();
-    findBootstrap().ifPresent(bootstrap -> settings.put("bootstrap", bootstrap));
+    // The environment holds only a default, which must not replace the file's value.
+    if (hasClusterOption() || configFile == null || !hasBootstrap(configFile)) {
+      findBootstrap().ifPresent(bootstrap -> settings.put("bootstrap", bootstrap));
+    }
     if (configFile == null && (settings.isEmpty() || address == null || rack == null)) {
       throw createUsageError("give --config, or all of --bootstrap, --address and --rack");
     }
@@ -69,8 +72,20 @@ public final class ProxyCommand extends BaseCommand {
     try {
       return configFile == null ? ProxyConfig.parse(settings) : ProxyConfig.load(configFile, settings);
     } catch (IllegalArgumentException e) {
-      throw new CommandFailure("INVALID_CONFIGURATION", String.valueOf(e.getMessage()));
+      throw createConfigFailure(e);
     }
+  }
+
+  private static boolean hasBootstrap(Path file) throws IOException {
+    try {
+      return ProxyConfig.hasBootstrap(file);
+    } catch (IllegalArgumentException e) {
+      throw createConfigFailure(e);
+    }
+  }
+
+  private static CommandFailure createConfigFailure(IllegalArgumentException cause) {
+    return new CommandFailure("INVALID_CONFIGURATION", String.valueOf(cause.getMessage()));
   }
 
   @Command(name = "list", description = "Show each running read proxy, with its readers and its lag.")

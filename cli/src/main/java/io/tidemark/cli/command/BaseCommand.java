@@ -46,10 +46,15 @@ public abstract class BaseCommand implements Callable<Integer> {
     return Optional.ofNullable(getRoot().clusterDirectory).or(() -> readVariable("TIDEMARK_CLUSTER").map(Path::of));
   }
 
+  /** Returns whether the command line, and not only the environment, selects a cluster. */
+  protected final boolean hasClusterOption() {
+    return getRoot().bootstrap != null || getRoot().clusterDirectory != null;
+  }
+
   /** Returns the addresses of the selected cluster. Either option takes precedence over both variables. */
   protected final Optional<String> findBootstrap() throws IOException {
     RootCommand root = getRoot();
-    boolean hasOption = root.bootstrap != null || root.clusterDirectory != null;
+    boolean hasOption = hasClusterOption();
     Optional<String> bootstrap = hasOption ? Optional.ofNullable(root.bootstrap) : readVariable("TIDEMARK_BOOTSTRAP");
     Optional<Path> directory = hasOption ? Optional.ofNullable(root.clusterDirectory) : findClusterDirectory();
     if (bootstrap.isPresent() && directory.isPresent()) {

@@ -62,6 +62,20 @@ class ProxyCommandsTest {
   }
 
   @Test
+  void environmentDoesNotReplaceTheBootstrapOfTheFile(@TempDir Path otherCluster) throws IOException {
+    proxy.kill();
+    ProcessBuilder builder = cluster.buildProcess("proxy --json --config", proxy.getConfigFile());
+    builder.environment().put("TIDEMARK_CLUSTER", otherCluster.toString());
+    Process process = builder.redirectError(ProcessBuilder.Redirect.DISCARD).start();
+    try {
+      assertThat(process.inputReader().readLine()).contains(address);
+      assertThat(cluster.runCommand("read orders --json --proxy " + address).expectObjects()).hasSize(3);
+    } finally {
+      process.destroyForcibly().onExit().join();
+    }
+  }
+
+  @Test
   void servesNoCachedRecordOfDiscardedHistory(@TempDir Path backups) throws IOException {
     restartNodes(node -> DirectoryTrees.copy(node.loadConfig().dataDirectory(), backups.resolve(node.getName())));
     appendLine("discarded");

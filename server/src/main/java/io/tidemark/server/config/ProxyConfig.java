@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 
 /**
  * The settings of a read proxy. Apart from {@code bootstrap}, its keys are those of a node.
@@ -34,10 +35,20 @@ public record ProxyConfig(String clusterId, List<Address> bootstrap, Address add
 
   /** Reads a properties file, and replaces some of its values with {@code overrides}. */
   public static ProxyConfig load(Path file, Map<String, String> overrides) throws IOException {
-    try {
-      Map<String, String> settings = ConfigFile.readSettings(file, ProxyConfig::findKey);
+    return readFile(file, settings -> {
       settings.putAll(overrides);
       return parse(settings, file.toAbsolutePath().resolveSibling(""));
+    });
+  }
+
+  /** Returns whether the properties file sets {@code bootstrap}. Throws like {@link #load}. */
+  public static boolean hasBootstrap(Path file) throws IOException {
+    return readFile(file, settings -> settings.containsKey("bootstrap"));
+  }
+
+  private static <T> T readFile(Path file, Function<Map<String, String>, T> parser) throws IOException {
+    try {
+      return parser.apply(ConfigFile.readSettings(file, ProxyConfig::findKey));
     } catch (IllegalArgumentException e) {
       throw new IllegalArgumentException(file + ": " + e.getMessage(), e);
     }
