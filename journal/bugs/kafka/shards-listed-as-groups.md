@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `GroupTest.listsAShardedConsumerAsOneGroup`.
+**Test.** `PartitionedGroupTest.listsAShardedConsumerAsOneGroup`.

@@ -187,15 +187,6 @@ class GroupTest {
   }
 
   @Test
-  void listsAShardedConsumerAsOneGroup() {
-    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromFloor(group).withShardCount(2));
-
-    assertThat(client.<ListGroupsResponseData>call(new ListGroupsRequestData()).groups())
-        .extracting(ListGroupsResponseData.ListedGroup::groupId).filteredOn(id -> id.matches(group + "(:.*)?"))
-        .containsExactly(group);
-  }
-
-  @Test
   void startsAGroupAtZeroOnALogThatDoesNotExistYet() {
     var committed = fetchCommitted(client, group, "absent");
     assertThat(committed.errorCode()).isZero();

@@ -2,10 +2,13 @@ package io.tidemark.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.TidemarkAdmin;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.junit.jupiter.api.Test;
@@ -35,5 +38,17 @@ class PartitionedGroupTest {
     admin.unregisterConsumer("declared", "billing");
     assertThat(cutPartitions).allSatisfy(partition -> assertThat(admin.trimLog(partition).floorOffset()).isEqualTo(2));
     admin.deleteLog("declared");
+  }
+
+  @Test
+  void listsAShardedConsumerAsOneGroup(TestCluster cluster) throws IOException {
+    cluster.getAdmin().registerConsumer(cluster.createLog(0),
+        ConsumerRegistration.fromFloor("sharded").withShardCount(2));
+
+    try (WireClient client = cluster.connectTo(1)) {
+      assertThat(client.<ListGroupsResponseData>call(new ListGroupsRequestData()).groups())
+          .extracting(ListGroupsResponseData.ListedGroup::groupId).filteredOn(id -> id.startsWith("sharded"))
+          .containsExactly("sharded");
+    }
   }
 }
