@@ -160,6 +160,11 @@ public final class ReplicaStore implements LogStorage {
   }
 
   @Override
+  public int getQueuedCheckpointCount() {
+    return maintenance.getQueuedCheckpointCount();
+  }
+
+  @Override
   public void deleteSegmentsBefore(LogTail start) {
     checkInvariant(start.getIndex() <= reader.getLastCheckpointIndex(), "the new start %s is after checkpoint %s",
         start, reader.getLastCheckpointIndex());

@@ -14,10 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.random.RandomGenerator;
@@ -43,7 +41,7 @@ final class ClientContext {
   private final List<Address> contacts;
   private final Set<Address> bootstrap;
   private final Function<NodeInfo, Address> getDialAddress;
-  private final Map<Long, LogRoute> routes = new LinkedHashMap<>();
+  private final RouteTable routes = new RouteTable();
   private final Set<Operation> operations = new LinkedHashSet<>();
   private volatile boolean closed;
 
@@ -60,7 +58,7 @@ final class ClientContext {
     this.bootstrap = Set.copyOf(bootstrap);
     contacts = copyShuffled(bootstrap);
     connections = new ConnectionPool(network, loop, cluster, contacts);
-    leaderDiscovery = new LeaderDiscovery(loop, connections, routes);
+    leaderDiscovery = new LeaderDiscovery(loop, connections, routes.getRetainedRoutes());
     proxies = new ProxyLocator(this, loop);
     appendPacer = connections.getAppendPacer();
   }
@@ -101,7 +99,7 @@ final class ClientContext {
     for (NodeInfo replica : location.replicas()) {
       addContact(replica.address());
     }
-    LogRoute route = routes.computeIfAbsent(location.logId(), unused -> new LogRoute(this, location));
+    LogRoute route = routes.getOrCreateRoute(location.logId(), () -> new LogRoute(this, location));
     route.updateLocation(location);
     return route;
   }
@@ -191,7 +189,7 @@ final class ClientContext {
       aborted = List.copyOf(operations);
     }
     aborted.forEach(Operation::abort);
-    routes.values().forEach(LogRoute::stopProbing);
+    routes.stopProbing();
     leaderDiscovery.close();
     connections.close();
     proxies.close();

@@ -1,13 +1,11 @@
 package io.tidemark.client.internal;
 
 import static io.tidemark.client.internal.ScriptedCluster.LOCATION;
-import static io.tidemark.client.internal.ScriptedCluster.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
-import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.Response;
+import java.lang.ref.WeakReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -20,16 +18,22 @@ class LogRouteTest {
     cluster.close();
   }
 
-  /** A known issue: {@link ClientContext} removes no route. */
   @Test
-  void expectedToFailReleasesTheRouteOfADeletedLog() {
-    LogRoute route = client.getContext().getRoute(LOCATION);
-    var query = client.queryLog(LOCATION, new Query.GetOffsets(), TIMEOUT);
+  void releasesAnOldRouteUnlessItIsHeld() {
+    LogRoute held = getRoute(1);
+    WeakReference<LogRoute> unused = new WeakReference<>(getRoute(2));
 
-    cluster.takeRequest(0).refuse(ErrorCode.UNKNOWN_LOG);
+    for (int index = 0; index < RouteTable.MAX_RETAINED_COUNT; index++) {
+      getRoute(3 + index);
+    }
+    System.gc();
 
-    assertThat(ScriptedCluster.getFailure(query).getCode()).isEqualTo(ErrorCode.UNKNOWN_LOG);
-    assertThatThrownBy(() -> assertThat(client.getContext().getRoute(LOCATION)).isNotSameAs(route))
-        .isInstanceOf(AssertionError.class);
+    assertThat(unused.get()).isNull();
+    assertThat(getRoute(1)).isSameAs(held);
+  }
+
+  private LogRoute getRoute(long logId) {
+    return client.getContext().getRoute(new Response.LogLocation(logId, "log-" + logId, LOCATION.replicas(), 0,
+        LOCATION.readReplicaIds(), LOCATION.placementVersion(), 0, 0));
   }
 }

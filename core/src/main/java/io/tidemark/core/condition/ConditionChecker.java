@@ -35,10 +35,14 @@ public final class ConditionChecker {
 
   /** Follows the setting {@code key-conditions}, and loads keys. No admitted record may be outside the log yet. */
   public void updateKeyTable() {
+    if (keys != null && !keys.table().yieldMemory()) {
+      close();
+    }
     if (!state.getRetention().getSettings().keyConditions()) {
       close();
     } else if (keys == null) {
-      KeyTable table = new KeyTable(raft.getTail().getEndOffset(), host.getReplicationMemory()::addKeyTableBytes);
+      KeyTable table = new KeyTable(raft.getTail().getEndOffset(),
+          host.getReplicationMemory().getKeyMemory().openAccount(host::requestDrainFromAnyThread));
       keys = new TrackedKeys(table, new KeyLoader(table, raft, host));
     } else {
       keys.loader().loadStep();

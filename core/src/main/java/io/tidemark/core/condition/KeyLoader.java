@@ -91,7 +91,7 @@ final class KeyLoader {
 
   private boolean canLoad(long offset) {
     return offset < endOffset && !isClosed && table.getStartOffset() == endOffset && offset >= getLowestOffset()
-        && decodedBytes < MAX_DECODED_BYTES && table.getFreeBytes() > 0;
+        && decodedBytes < MAX_DECODED_BYTES && table.hasRoom(1);
   }
 
   private long getLowestOffset() {

@@ -1,9 +1,8 @@
 package io.tidemark.core.condition;
 
-import io.tidemark.core.consensus.ReplicationMemory;
+import io.tidemark.core.consensus.KeyMemory;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.function.LongUnaryOperator;
 
 /**
  * The last offset of each key among all records from {@link #getStartOffset} to the end of the leader's log. It
@@ -16,14 +15,13 @@ final class KeyTable {
   /** The newest generation may be empty, so its predecessor stays whatever the node's other logs use. */
   private static final int MIN_GENERATION_COUNT = 2;
 
-  private final LongUnaryOperator addNodeBytes;
+  private final KeyMemory.Account memory;
   /** Newest first. */
   private final Deque<KeyGeneration> generations = new ArrayDeque<>();
   private long sizeBytes;
 
-  /** {@code addNodeBytes} is {@link ReplicationMemory#addKeyTableBytes}. */
-  KeyTable(long endOffset, LongUnaryOperator addNodeBytes) {
-    this.addNodeBytes = addNodeBytes;
+  KeyTable(long endOffset, KeyMemory.Account memory) {
+    this.memory = memory;
     addGeneration(endOffset, KeyGeneration.MIN_CAPACITY);
   }
 
@@ -34,7 +32,8 @@ final class KeyTable {
   void addKey(long hash, long offset) {
     if (!generations.getFirst().canAddKey(offset)) {
       int capacity = generations.getFirst().getCapacity();
-      addGeneration(offset, getFreeBytes() > 0 ? Math.min(2 * capacity, KeyGeneration.MAX_CAPACITY) : capacity);
+      addGeneration(offset, hasRoom(2 * generations.getFirst().getSizeBytes())
+          ? Math.min(2 * capacity, KeyGeneration.MAX_CAPACITY) : capacity);
     }
     generations.getFirst().addKey(hash, offset);
   }
@@ -56,25 +55,37 @@ final class KeyTable {
     addBytes(generation.getSizeBytes());
   }
 
-  long getFreeBytes() {
-    return addBytes(0);
+  boolean hasRoom(long addedBytes) {
+    return sizeBytes + addedBytes <= MAX_BYTES && memory.hasRoom(addedBytes);
+  }
+
+  /** Drops the oldest keys if another log needs their memory. Returns false if the whole table must go. */
+  boolean yieldMemory() {
+    if (!memory.takeShrinkRequest()) {
+      return true;
+    }
+    dropExcessGenerations();
+    return !memory.exceedsTwiceTheShare();
   }
 
   void close() {
-    addBytes(-sizeBytes);
+    memory.close();
   }
 
   private void addGeneration(long startOffset, int capacity) {
     generations.addFirst(new KeyGeneration(startOffset, capacity));
     addBytes(generations.getFirst().getSizeBytes());
-    while (generations.size() > MIN_GENERATION_COUNT && getFreeBytes() < 0) {
+    dropExcessGenerations();
+  }
+
+  private void dropExcessGenerations() {
+    while (generations.size() > MIN_GENERATION_COUNT && !hasRoom(0)) {
       addBytes(-generations.removeLast().getSizeBytes());
     }
   }
 
-  /** Returns the free bytes. */
-  private long addBytes(long deltaBytes) {
+  private void addBytes(long deltaBytes) {
     sizeBytes += deltaBytes;
-    return Math.min(MAX_BYTES - sizeBytes, addNodeBytes.applyAsLong(deltaBytes));
+    memory.addBytes(deltaBytes);
   }
 }

@@ -17,6 +17,8 @@ import java.util.List;
 /** Applies committed entries, which moves the visible point and the floor, and deletes segments below the floor. */
 final class Applier {
   private static final int READ_BYTES = 4 << 20;
+  /** With fewer copies of its state waiting for the disk, a replica applies entries whatever the node's total. */
+  private static final int MIN_BLOCKING_COPY_COUNT = 2;
 
   private final ConsensusContext context;
   private final ReplicaLog log;
@@ -24,6 +26,10 @@ final class Applier {
   private final StateMachine stateMachine;
   private final Deque<CapturedRaftSnapshot> unsavedCheckpoints = new ArrayDeque<>();
 
+  private final StateBudget budget;
+  /** The size of the latest copy of the state, and what this replica's copies count in {@code budget}. */
+  private long copyBytes;
+  private long chargedCopyBytes;
   private boolean reading;
   /** An entry at or after the one that last moved the floor. */
   private long floorEntryIndex;
@@ -35,6 +41,7 @@ final class Applier {
     this.stateMachine = stateMachine;
     log = context.log();
     watermarks = log.getWatermarks();
+    budget = context.host().getReplicationMemory().getStateBudget();
     restoreCheckpoint(checkpoint);
   }
 
@@ -58,16 +65,16 @@ final class Applier {
 
   void applyCommittedEntries() {
     long committedIndex = log.getCommittedPrefix().index();
-    while (getNextIndex() <= committedIndex && log.isCached(getNextIndex())) {
+    while (getNextIndex() <= committedIndex && log.isCached(getNextIndex()) && !mustWaitForDisk()) {
       applyEntry(log.getCachedEntry(getNextIndex()));
     }
-    if (getNextIndex() <= committedIndex && !reading) {
+    if (getNextIndex() <= committedIndex && !reading && !mustWaitForDisk()) {
       reading = true;
       log.readEntries(new ReadTarget(ReadTarget.Key.INDEX, getNextIndex()), committedIndex, READ_BYTES, entries -> {
         reading = false;
         for (Entry entry : entries) {
           // A checkpoint may have been installed during the read.
-          if (entry.getIndex() == getNextIndex()) {
+          if (entry.getIndex() == getNextIndex() && !mustWaitForDisk()) {
             applyEntry(entry);
             context.host().requestDrain();
           }
@@ -81,6 +88,7 @@ final class Applier {
    * entries that the checkpoint precedes, the floor entry that allowed the deletion, and the term that committed them.
    */
   void reclaimSegments() {
+    chargeCopies(countCopies() * copyBytes);
     log.getSegments().measureCheckpoints(log.getStorage()::getCheckpointBytes);
     if (!log.isTermDurable()) {
       return;
@@ -124,6 +132,27 @@ final class Applier {
         || getNextIndex() <= Math.min(commitIndex, log.getTail().getIndex());
   }
 
+  void close() {
+    copyBytes = 0;
+    chargeCopies(0);
+  }
+
+  /** Each segment's start keeps a copy of the state until it is written, so a stalled disk would fill the heap. */
+  private boolean mustWaitForDisk() {
+    return budget.hasTooManyCopies() && countCopies() >= MIN_BLOCKING_COPY_COUNT;
+  }
+
+  private int countCopies() {
+    return unsavedCheckpoints.size() + log.getStorage().getQueuedCheckpointCount();
+  }
+
+  private void chargeCopies(long totalBytes) {
+    if (totalBytes != chargedCopyBytes) {
+      budget.addCopyBytes(totalBytes - chargedCopyBytes);
+      chargedCopyBytes = totalBytes;
+    }
+  }
+
   private int findFirstNeededSegment(long localFloorOffset) {
     int segmentIndex = log.getSegments().findSegment(localFloorOffset);
     return segmentIndex == 0
@@ -141,6 +170,8 @@ final class Applier {
       unsavedCheckpoints.add(new CapturedRaftSnapshot(header.getTailBefore(), stateMachine.captureState(),
           log.getMemberships().getApplied()));
       log.getSegments().addStart(header.getTailBefore());
+      copyBytes = stateMachine.estimateCopyBytes();
+      chargeCopies(countCopies() * copyBytes);
     }
     watermarks.advanceVisible(new VisiblePoint(header.getTailAfter()));
     log.getMemberships().onEntryApplied(entry);

@@ -116,15 +116,16 @@ final class CheckpointTransfers {
     return transfer;
   }
 
-  void onReceipt(ConsensusMessage.CheckpointReceipt receipt) {
-    Outgoing transfer = outgoingById.get(receipt.transferId());
-    if (transfer != null) {
-      transfer.onReceipt(receipt.receivedBytes());
+  void onMessage(int senderId, ConsensusMessage.CheckpointTransfer message) {
+    switch (message) {
+      case ConsensusMessage.CheckpointPart part -> onPart(senderId, part);
+      case ConsensusMessage.CheckpointReceipt(long transferId, int receivedBytes) ->
+          Optional.ofNullable(outgoingById.get(transferId)).ifPresent(transfer -> transfer.onReceipt(receivedBytes));
     }
   }
 
   /** Takes one transfer at a time. Another sender replaces it only once it has stopped. */
-  void onPart(int senderId, ConsensusMessage.CheckpointPart part) {
+  private void onPart(int senderId, ConsensusMessage.CheckpointPart part) {
     if (part.position() == 0 && (incoming == null || incoming.transferId != part.transferId()
         && (incoming.senderId == senderId || !isReceivingFrom(incoming.senderId)))) {
       incoming = new Incoming(senderId, part);

@@ -323,8 +323,7 @@ public final class RaftReplica {
       case ConsensusMessage.FromLeader message when currentTerm -> followLeader(senderId, envelope, message, entries);
       case ConsensusMessage.Heartbeat _,ConsensusMessage.Announcement _ ->
           context.outbox().send(senderId, new ConsensusMessage.StaleTerm());
-      case ConsensusMessage.CheckpointPart part -> context.transfers().onPart(senderId, part);
-      case ConsensusMessage.CheckpointReceipt receipt -> context.transfers().onReceipt(receipt);
+      case ConsensusMessage.CheckpointTransfer message -> context.transfers().onMessage(senderId, message);
       case ConsensusMessage.EntryStream message ->
           readReplicaStreams.onMessage(senderId, message, entries, leader != null);
       case ConsensusMessage.ToLeader message when currentTerm && leader != null -> {
@@ -402,6 +401,7 @@ public final class RaftReplica {
     barriers.failAll();
     contact.close();
     readReplicaStreams.close();
+    applier.close();
     log.close();
   }
 

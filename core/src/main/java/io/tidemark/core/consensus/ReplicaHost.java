@@ -32,6 +32,14 @@ public interface ReplicaHost {
   /** Asks for one call of {@code drain} after the events that are already queued, so that they share its work. */
   void requestDrain();
 
+  /** Like {@link #requestDrain}, but the only method that any thread may call. */
+  default void requestDrainFromAnyThread() {}
+
+  /** Runs a long computation outside the event loop. {@code task} must not touch the replica, nor throw. */
+  default void runInBackground(Runnable task) {
+    task.run();
+  }
+
   /** Returns whether many logs compete for the host, so that fewer messages are worth more than an earlier one. */
   boolean isCoalescing();
 

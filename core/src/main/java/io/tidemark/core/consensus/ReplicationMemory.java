@@ -17,8 +17,8 @@ public interface ReplicationMemory {
     return new StateBudget(Integer.MAX_VALUE);
   }
 
-  /** Changes the heap that the node's tables for key conditions use. Returns what is left, which may be negative. */
-  default long addKeyTableBytes(long deltaBytes) {
-    return Long.MAX_VALUE;
+  /** Returns the heap of the node's tables for key conditions. */
+  default KeyMemory getKeyMemory() {
+    return new KeyMemory(Long.MAX_VALUE);
   }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class StateBudget {
   private final long limitBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong copyBytes = new AtomicLong();
   private final AtomicInteger replicaCount = new AtomicInteger();
 
   public StateBudget(long limitBytes) {
@@ -24,6 +25,15 @@ public final class StateBudget {
   /** Returns what each replica may use, whatever the others do. */
   public long getShareBytes() {
     return limitBytes / Math.max(1, replicaCount.get());
+  }
+
+  /** Returns whether the copies of states that wait for the disk take more than their half of the budget. */
+  boolean hasTooManyCopies() {
+    return copyBytes.get() > limitBytes / 2;
+  }
+
+  void addCopyBytes(long deltaBytes) {
+    copyBytes.addAndGet(deltaBytes);
   }
 
   /** Changes the totals by amounts that may be negative. */

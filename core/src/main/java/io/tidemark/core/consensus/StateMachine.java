@@ -18,6 +18,11 @@ public interface StateMachine {
    */
   Supplier<byte[]> captureState();
 
+  /** Returns about the heap that the result of {@link #captureState} keeps. */
+  default long estimateCopyBytes() {
+    return 0;
+  }
+
   /** Replaces the state. No bytes stand for the initial state. */
   void restoreState(byte[] encoded);
 

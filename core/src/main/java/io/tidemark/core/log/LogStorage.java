@@ -39,6 +39,11 @@ public interface LogStorage {
   /** Stores the checkpoint before a segment whose first entry is committed and durable. */
   void saveCheckpoint(CapturedRaftSnapshot checkpoint);
 
+  /** Returns the number of checkpoints that wait for their first attempt to be written. */
+  default int getQueuedCheckpointCount() {
+    return 0;
+  }
+
   /** Removes the segments and checkpoints before {@code start}, whose checkpoint was saved or installed earlier. */
   void deleteSegmentsBefore(LogTail start);
 

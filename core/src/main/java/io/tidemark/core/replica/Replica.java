@@ -285,7 +285,7 @@ public final class Replica {
     }
     if (sequencer == null && leader != null) {
       sequencer =
-          new Sequencer(leader, raft, state, new ConditionChecker(raft, state, host), stateMemory, this::propose);
+          new Sequencer(leader, raft, state, new ConditionChecker(raft, state, host), stateMemory, host, this::propose);
     }
     return sequencer;
   }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.condition.ConditionChecker;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
+import io.tidemark.core.consensus.ReplicaHost;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.RetentionState;
@@ -27,6 +28,7 @@ import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.ConditionRefusal;
 import io.tidemark.protocol.record.ProducerHeader;
+import io.tidemark.protocol.record.RecordBatches;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -66,6 +68,7 @@ final class Sequencer {
   private final LogState state;
   private final ConditionChecker conditions;
   private final StateMemory stateMemory;
+  private final ReplicaHost host;
   private final Consumer<Proposal> onRepropose;
   private final ProposalQueue queue = new ProposalQueue();
   private final Deque<PendingResponse> pendingResponses = new ArrayDeque<>();
@@ -76,6 +79,8 @@ final class Sequencer {
 
   private final List<BatchRefusals> openRefusals = new ArrayList<>();
   private @Nullable SessionTable speculativeSessions;
+  /** The keys of its remaining records are in the table already, so no other proposal is admitted before it. */
+  private @Nullable BatchRewrite rewrite;
   private long segmentStartPosition;
   /** Includes the refusals. */
   private int openBatchBytes;
@@ -87,8 +92,10 @@ final class Sequencer {
   private long deletionIndex;
 
   Sequencer(Leader leader, RaftReplica raft, LogState state, ConditionChecker conditions, StateMemory stateMemory,
+      ReplicaHost host,
       Consumer<Proposal> onRepropose) {
     this.stateMemory = stateMemory;
+    this.host = host;
     this.onRepropose = onRepropose;
     this.leader = leader;
     this.raft = raft;
@@ -115,6 +122,12 @@ final class Sequencer {
 
   /** Appends the queued proposals, if it is time for a round. */
   void appendQueuedProposals(boolean isCoalescing, int clusterFormat) {
+    if (rewrite != null) {
+      if (!rewrite.isDone() || !leader.canAppend()) {
+        return;
+      }
+      finishRewrite(rewrite, Objects.requireNonNull(speculativeSessions));
+    }
     conditions.updateKeyTable();
     if (queue.isEmpty() || !leader.isReady() || !isRoundDue(isCoalescing)) {
       return;
@@ -131,7 +144,8 @@ final class Sequencer {
     long startPosition = leader.getTail().bytePosition();
     long visiblePosition = raft.getWatermarks().getVisible().tail().bytePosition();
     appendStateLimits(speculativeSessions);
-    while (!queue.isEmpty() && leader.canAppend() && deletionIndex <= raft.getWatermarks().getVisible().getIndex()
+    while (rewrite == null && !queue.isEmpty() && leader.canAppend()
+        && deletionIndex <= raft.getWatermarks().getVisible().getIndex()
         && leader.getTail().bytePosition() + openBatchBytes - visiblePosition < window.getLimitBytes()) {
       switch (queue.removeNext()) {
         case Proposal.Batch batch -> admitBatch(batch, speculativeSessions);
@@ -161,6 +175,11 @@ final class Sequencer {
     conditions.close();
     while (!pendingResponses.isEmpty()) {
       pendingResponses.removeFirst().onResponse().accept(failure);
+    }
+    if (rewrite != null) {
+      rewrite.discardRemainder();
+      rewrite.getOriginal().onResponse().accept(failure);
+      rewrite = null;
     }
     while (!queue.isEmpty()) {
       refuse(queue.removeNext(), failure);
@@ -217,19 +236,14 @@ final class Sequencer {
       return;
     }
     if (answer == null) {
-      answer = checkLimits(batch);
+      answer = checkLimits(batch, batch.conditions().size());
     }
     if (answer == null) {
       answer = conditions.checkReadiness(batch);
     }
     if (answer != null) {
-      long index = leader.getTail().getIndex() + (hasOpenEntry() ? 1 : 0);
-      if (index <= raft.getWatermarks().getVisible().getIndex()) {
-        refuse(batch, answer);
-      } else {
-        batch.bytes().release();
-        pendingResponses.add(new PendingResponse(index, answer, batch.onResponse()));
-      }
+      batch.bytes().release();
+      respondAfterEarlierEntries(answer, batch.onResponse());
       return;
     }
     int rangeCount = DataEntries.getStoredRanges(batch, state.getRetention().getFormatVersion()).size();
@@ -239,20 +253,55 @@ final class Sequencer {
     }
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
     List<ConditionRefusal> refusals = conditions.admitBatch(batch, baseOffset);
-    Response response;
     if (refusals.isEmpty()) {
-      response = new SessionResponse.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()));
+      Response response = new SessionResponse.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()));
       addOpenBatch(batch, baseOffset, header, sessions);
+      pendingResponses.add(new PendingResponse(leader.getTail().getIndex() + 1, response, batch.onResponse()));
+    } else if (RecordBatches.isCompressed(batch.bytes()) && batch.hasRemainder(refusals)) {
+      rewrite = new BatchRewrite(batch, refusals, host);
     } else {
-      response = new SessionResponse.PartlyAppended(baseOffset, refusals);
-      Optional<Proposal.Batch> remainder = batch.removeRecords(refusals);
-      // A stored refusal is final: a delayed copy of the batch finds its sequence used.
-      openRefusals.add(new BatchRefusals(append.sessionId(), append.sequence(), remainder.isEmpty(), refusals));
-      openBatchBytes += DataEntries.computeRefusalBytes(refusals.size());
-      sessions.recordRefusals(openRefusals.getLast(), leader.getTail().getEndOffset());
-      remainder.ifPresent(stored -> addOpenBatch(stored, baseOffset, header, sessions));
+      addRefusedBatch(batch, refusals, batch.removeRecords(refusals), sessions);
     }
-    pendingResponses.add(new PendingResponse(leader.getTail().getIndex() + 1, response, batch.onResponse()));
+  }
+
+  private void addRefusedBatch(Proposal.Batch original, List<ConditionRefusal> refusals,
+      Optional<Proposal.Batch> remainder, SessionTable sessions) {
+    LogRequest.Append append = original.append();
+    long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
+    // A stored refusal is final: a delayed copy of the batch finds its sequence used.
+    openRefusals.add(new BatchRefusals(append.sessionId(), append.sequence(), remainder.isEmpty(), refusals));
+    openBatchBytes += DataEntries.computeRefusalBytes(refusals.size());
+    sessions.recordRefusals(openRefusals.getLast(), leader.getTail().getEndOffset());
+    remainder.ifPresent(stored -> addOpenBatch(stored, baseOffset, ProducerHeader.UNKNOWN, sessions));
+    pendingResponses.add(new PendingResponse(leader.getTail().getIndex() + 1,
+        new SessionResponse.PartlyAppended(baseOffset, refusals), original.onResponse()));
+  }
+
+  /** The limits are checked again, because the remainder may compress worse, and the budget may have changed. */
+  private void finishRewrite(BatchRewrite finished, SessionTable sessions) {
+    rewrite = null;
+    Optional<Proposal.Batch> remainder = finished.takeRemainder();
+    Failure failure = remainder.isEmpty()
+        ? Failure.of(ErrorCode.OVERLOADED, "the leader has no memory to remove the refused records; retry the append")
+        : checkLimits(remainder.get(), finished.getRefusals().size());
+    if (failure == null) {
+      addRefusedBatch(finished.getOriginal(), finished.getRefusals(), remainder, sessions);
+      appendOpenBatches();
+    } else {
+      // The table has the keys of records that are not stored, so it starts again.
+      conditions.close();
+      finished.discardRemainder();
+      respondAfterEarlierEntries(failure, finished.getOriginal().onResponse());
+    }
+  }
+
+  private void respondAfterEarlierEntries(Response answer, Consumer<Response> onResponse) {
+    long index = leader.getTail().getIndex() + (hasOpenEntry() ? 1 : 0);
+    if (index <= raft.getWatermarks().getVisible().getIndex()) {
+      onResponse.accept(answer);
+    } else {
+      pendingResponses.add(new PendingResponse(index, answer, onResponse));
+    }
   }
 
   private boolean hasOpenEntry() {
@@ -281,7 +330,7 @@ final class Sequencer {
         : transientFailure));
   }
 
-  private @Nullable Failure checkLimits(Proposal.Batch batch) {
+  private @Nullable Failure checkLimits(Proposal.Batch batch, int refusalCount) {
     RetentionState retention = state.getRetention();
     int maxRecordBytes = retention.getSettings().maxRecordBytes();
     if (batch.largestRecordBytes() > maxRecordBytes) {
@@ -297,7 +346,7 @@ final class Sequencer {
     }
     int rangeCount = openRangeCount + DataEntries.getStoredRanges(batch, retention.getFormatVersion()).size();
     long endPosition =
-        leader.getTail().bytePosition() + EntryHeader.BYTES + DataEntries.computeRefusalBytes(batch.conditions().size())
+        leader.getTail().bytePosition() + EntryHeader.BYTES + DataEntries.computeRefusalBytes(refusalCount)
             + DataEntries.computePayloadBytes(openBatches.size() + 1, openBatchBytes + batch.getSize(),
                 hasOpenDigest || DataEntries.hasDigest(batch, retention.getFormatVersion()), rangeCount);
     Optional<Failure> failure = retention.checkAppend(raft.getSegments(), endPosition);

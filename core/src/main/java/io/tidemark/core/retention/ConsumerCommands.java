@@ -254,6 +254,12 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     if (validateText("reason", command.reason()).isBlank()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "reason is blank; an eviction's record needs one");
     }
+    if (data.seriesEvidence != null && data.seriesEvidence.hasDecision()) {
+      // Only the first shard's answer is used, and a preview visits every consumer.
+      recordEviction(consumer, command.reason());
+      data.removeObsoleteSnapshots();
+      return Response.DONE;
+    }
     LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset());
     Response.Eviction preview = previewEviction(data, consumer, extent, data.formatVersion);
     ConsumerRecord evicted = recordEviction(consumer, command.reason());

@@ -71,8 +71,17 @@ final class ConsumerDeclarations {
 
   /** Returns, for each pending declaration, the consumer that a registration at {@code floorOffset} would create. */
   Stream<ConsumerRecord> streamPending(Map<String, ConsumerRecord> consumers, long floorOffset) {
+    return selectPending(declarationsByName.values().stream(), consumers, floorOffset);
+  }
+
+  Optional<ConsumerRecord> findPending(String name, Map<String, ConsumerRecord> consumers, long floorOffset) {
+    return selectPending(Stream.ofNullable(declarationsByName.get(name)), consumers, floorOffset).findFirst();
+  }
+
+  private Stream<ConsumerRecord> selectPending(Stream<ConsumerDeclaration> candidates,
+      Map<String, ConsumerRecord> consumers, long floorOffset) {
     var start = new ConsumerRecord.Progress(floorOffset, floorOffset, 0);
-    return declarationsByName.values().stream()
+    return candidates
         .filter(declaration -> !evictedNames.contains(declaration.name())
             && Optional.ofNullable(consumers.get(declaration.name())).filter(ConsumerRecord::isRegistered).isEmpty())
         .map(declaration -> new ConsumerRecord(declaration.name(), 0, declaration.evictable(),

@@ -7,16 +7,11 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /** Adds the decision records of one entry, each with the evidence that the state holds at the time of the call. */
 record DecisionWriter(RetentionData data, EntryHeader entry, String actor) {
   /** The actor of the decisions that a log makes by its own rules. */
   static final String SYSTEM_ACTOR = "tidemark";
-
-  /** Bounds a record's size. The lowest checkpoints and snapshots are those that bound the floor. */
-  private static final int MAX_EVIDENCE_COUNT = 8;
 
   /** Records a decision that leaves the floor where it is, and returns its id. */
   long addDecision(Decision.Type type, String subject, String reason) {
@@ -25,17 +20,14 @@ record DecisionWriter(RetentionData data, EntryHeader entry, String actor) {
 
   long addDecision(Decision.Type type, String subject, String reason, long previousFloorOffset, long freedBytes,
       List<Integer> replicasLeftBehind) {
-    List<FloorLimit> limits = data.listLimits();
-    Map<String, Long> checkpoints = new TreeMap<>();
-    limits.stream().filter(FloorLimit::isConsumer).limit(MAX_EVIDENCE_COUNT)
-        .forEach(limit -> checkpoints.put(limit.name(), limit.offset()));
+    DecisionEvidence evidence = data.seriesEvidence == null ? new DecisionEvidence(data) : data.seriesEvidence;
+    evidence.startDecision(subject);
+    Map<String, Long> checkpoints = evidence.copyCheckpoints();
     ConsumerRecord consumer = data.consumers.get(subject);
     if (consumer != null && (type == Decision.Type.EVICTION || type == Decision.Type.UNREGISTRATION)) {
       checkpoints.put(subject, consumer.getCheckpointOffset());
     }
-    Stream<String> kinds = limits.stream().filter(FloorLimit::isSnapshot).map(FloorLimit::name);
-    List<SnapshotInfo> snapshots = Stream.concat(Stream.of(SnapshotCatalog.POSITION_KIND), kinds)
-        .flatMap(kind -> data.findCoveringSnapshot(kind).stream()).distinct().limit(MAX_EVIDENCE_COUNT).toList();
+    List<SnapshotInfo> snapshots = evidence.listSnapshots();
     long decisionId = data.decisions.getNextDecisionId();
     data.decisions.addDecision(DecisionChain.addHash(new Decision(decisionId, type, entry.timeMillis(), actor, subject,
         reason, previousFloorOffset, data.floorOffset, freedBytes, Collections.unmodifiableMap(checkpoints), snapshots,

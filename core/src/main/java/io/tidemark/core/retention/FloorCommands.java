@@ -53,9 +53,8 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
         && data.budget.totalBytes() == command.budgetBytes() && targetOffset <= entry.firstOffset();
     if (isPlanCurrent && data.getSafeLimit() < targetOffset && data.computeSafeLimit(isEvicted) >= targetOffset) {
       ConsumerCommands consumers = new ConsumerCommands(data, entry, DecisionWriter.SYSTEM_ACTOR);
-      for (ConsumerRecord evicted : data.listHolders().stream().filter(isEvicted).toList()) {
-        consumers.recordEviction(evicted, command.reason());
-      }
+      data.runRemovals(() -> data.listHolders().stream().filter(isEvicted).toList()
+          .forEach(evicted -> consumers.recordEviction(evicted, command.reason())));
       moveFloor(targetOffset, DecisionWriter.SYSTEM_ACTOR, command.reason(), command.summary());
     }
     return Response.DONE;
@@ -71,8 +70,8 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
       return;
     }
     ConsumerCommands consumers = new ConsumerCommands(data, entry, actor);
-    data.listHolders().stream().filter(consumer -> needsRecordsBelow(consumer, newOffset))
-        .forEach(consumer -> consumers.recordEviction(consumer, reason));
+    data.runRemovals(() -> data.listHolders().stream().filter(consumer -> needsRecordsBelow(consumer, newOffset))
+        .forEach(consumer -> consumers.recordEviction(consumer, reason)));
     setFloor(newOffset, actor, reason, new LeaderCommand.TrimSummary(previousOffset, newOffset, 0, Map.of()));
   }
 

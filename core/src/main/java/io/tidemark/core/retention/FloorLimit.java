@@ -16,6 +16,12 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
       .thenComparing(limit -> limit.type == RetentionExplanation.Type.EVICTABLE_CONSUMER)
       .thenComparing(FloorLimit::type).thenComparing(FloorLimit::name);
 
+  static FloorLimit ofConsumer(ConsumerRecord consumer) {
+    return new FloorLimit(consumer.evictable()
+        ? RetentionExplanation.Type.EVICTABLE_CONSUMER
+        : RetentionExplanation.Type.PROTECTED_CONSUMER, consumer.name(), consumer.getCheckpointOffset(), true);
+  }
+
   boolean isSnapshot() {
     return type == RetentionExplanation.Type.SNAPSHOT;
   }

@@ -101,13 +101,24 @@ public final class Preconditions {
   private Response applyAll(RetentionState retention, EntryHeader entry, LogRequest.Control request,
       List<? extends Command> commands) {
     List<Response> responses = new ArrayList<>();
-    for (Command command : commands) {
-      responses.add(applyUnlessStale(retention, entry, request.withCommand(command)));
-      if (responses.getLast() instanceof Failure failure) {
-        return failure;
+    Runnable applyCommands = () -> {
+      for (Command command : commands) {
+        responses.add(applyUnlessStale(retention, entry, request.withCommand(command)));
+        if (responses.getLast() instanceof Failure) {
+          return;
+        }
       }
-    }
+    };
     RetentionData data = retention.getData();
+    if (commands.size() > 1 && commands.stream().allMatch(command -> command instanceof ConsumerCommand.EvictConsumer
+        || command instanceof ConsumerCommand.UnregisterConsumer)) {
+      data.runRemovals(applyCommands);
+    } else {
+      applyCommands.run();
+    }
+    if (responses.getLast() instanceof Failure failure) {
+      return failure;
+    }
     return responses.getFirst() instanceof ConsumerResponse.ConsumerResult
         ? ShardSet.findShards(data, getConsumerName(request.command())).createSummary()
             .map(summary -> ConsumerCommands.createResult(data, entry, summary)).orElse(responses.getFirst())

@@ -27,7 +27,9 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The fields of a {@link RetentionState}, and the values derived from them. The command classes change them. */
 final class RetentionData {
@@ -47,6 +49,9 @@ final class RetentionData {
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
+  /** Set during {@link #runRemovals}. */
+  @Nullable
+  DecisionEvidence seriesEvidence;
   /** The last names that were unregistered and are not in use again, oldest first. Their readers may still run. */
   final SequencedSet<String> unregisteredNames;
   /** {@link Ownership#restoredEndOffset} of those {@link #unregisteredNames} that have one. */
@@ -149,7 +154,23 @@ final class RetentionData {
   }
 
   Optional<ConsumerRecord> findPendingConsumer(String name) {
-    return streamPendingConsumers().filter(consumer -> consumer.name().equals(name)).findFirst();
+    return declarations.findPending(name, consumers, floorOffset);
+  }
+
+  /** Returns the element of {@link #listHolders} with this name. */
+  Optional<ConsumerRecord> findHolder(String name) {
+    return Optional.ofNullable(consumers.get(name)).filter(ConsumerRecord::isRegistered)
+        .or(() -> findPendingConsumer(name));
+  }
+
+  /** Runs evictions or unregistrations, and nothing else, without visiting all consumers for each of them. */
+  void runRemovals(Runnable removals) {
+    seriesEvidence = new DecisionEvidence(this);
+    try {
+      removals.run();
+    } finally {
+      seriesEvidence = null;
+    }
   }
 
   /** Returns whether this is partition 0 of a log that has others. */
@@ -182,7 +203,14 @@ final class RetentionData {
   }
 
   void removeObsoleteSnapshots() {
-    snapshots.removeObsolete(floorOffset, budget, consumers.values(), formatVersion);
+    // Only the consumers at a snapshot that has a successor affect the result.
+    Set<String> seenKinds = new HashSet<>();
+    Set<Long> offsets =
+        snapshots.listSnapshots().reversed().stream().filter(snapshot -> !seenKinds.add(snapshot.kind()))
+            .map(SnapshotInfo::offset).collect(Collectors.toSet());
+    snapshots.removeObsolete(floorOffset, budget, offsets.isEmpty() ? List.of()
+        : consumers.values().stream().filter(consumer -> offsets.contains(consumer.getCheckpointOffset())).toList(),
+        formatVersion);
   }
 
   /**
@@ -372,27 +400,32 @@ final class RetentionData {
         : snapshots.findNewest(kind);
   }
 
-  private Stream<FloorLimit> streamLimits(Predicate<ConsumerRecord> isExcluded) {
-    Stream.Builder<FloorLimit> limits = Stream.builder();
+  /** Returns the limits of the kinds that holders declare, and of those that the settings require. */
+  Stream<FloorLimit> streamSnapshotLimits(Set<String> declaredKinds) {
     Set<String> kinds = new TreeSet<>(budget.settings().snapshotKinds());
+    kinds.addAll(declaredKinds);
     if (!hasPositionPolicy()) {
       kinds.add("");
     }
+    return kinds.stream().map(kind -> {
+      Optional<SnapshotInfo> newest = findCoveringSnapshot(kind);
+      return new FloorLimit(RetentionExplanation.Type.SNAPSHOT, kind,
+          newest.map(SnapshotInfo::offset).orElse(floorOffset), newest.isPresent());
+    });
+  }
+
+  private Stream<FloorLimit> streamLimits(Predicate<ConsumerRecord> isExcluded) {
+    Stream.Builder<FloorLimit> limits = Stream.builder();
+    Set<String> kinds = new TreeSet<>();
     for (ConsumerRecord consumer : listHolders()) {
       if (!isExcluded.test(consumer)) {
-        limits.add(new FloorLimit(consumer.evictable()
-            ? RetentionExplanation.Type.EVICTABLE_CONSUMER
-            : RetentionExplanation.Type.PROTECTED_CONSUMER, consumer.name(), consumer.getCheckpointOffset(), true));
+        limits.add(FloorLimit.ofConsumer(consumer));
         if (!consumer.snapshotKind().isEmpty()) {
           kinds.add(consumer.snapshotKind());
         }
       }
     }
-    for (String kind : kinds) {
-      Optional<SnapshotInfo> newest = findCoveringSnapshot(kind);
-      limits.add(new FloorLimit(RetentionExplanation.Type.SNAPSHOT, kind,
-          newest.map(SnapshotInfo::offset).orElse(floorOffset), newest.isPresent()));
-    }
+    streamSnapshotLimits(kinds).forEach(limits::add);
     archive.ifPresent(
         state -> limits
             .add(new FloorLimit(RetentionExplanation.Type.ARCHIVE, "archive", state.archived().offset(), true)));

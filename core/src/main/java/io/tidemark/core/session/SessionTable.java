@@ -41,6 +41,7 @@ public final class SessionTable {
   static final int MAX_EXPIRABLE_SESSIONS = 4096;
   static final int MAX_NAMED_SESSIONS = 16_384;
   private static final int MAX_LISTED_SESSIONS = 1024;
+  private static final int IMAGE_BYTES_PER_SESSION = 1 << 10;
 
   private static final Codec<Image> CODEC = Codec.of(Image.class);
   private static final Comparator<Session> EXPIRY_ORDER =
@@ -93,6 +94,11 @@ public final class SessionTable {
   /** Returns about the heap of the sessions, without their refused conditions and the Kafka producers. */
   public long estimateSessionBytes() {
     return sessionsById.values().stream().mapToLong(Session::estimateHeapBytes).sum();
+  }
+
+  /** Returns about the heap of an image, which boxes each offset. It shares the refusals with the table. */
+  public long estimateCopyBytes() {
+    return IMAGE_BYTES_PER_SESSION * (sessionsById.size() + (long) producers.getProducerCount());
   }
 
   /** Returns about the heap that opening {@code name} takes until the name is deleted. */

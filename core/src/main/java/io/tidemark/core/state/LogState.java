@@ -8,6 +8,7 @@ import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.retention.ConsumerMemory;
 import io.tidemark.core.retention.LogExtent;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.Preconditions;
@@ -248,6 +249,11 @@ public final class LogState implements StateMachine {
     return () -> IMAGE_CODEC.encode(new Image(formatVersion, sessionEncoder.get(), retentionEncoder.get(),
         commandImage.answers(), terms, commandImage.forgottenIndex(), otherImage, starts, restoredEndOffset,
         preconditionImage, timesImage));
+  }
+
+  @Override
+  public long estimateCopyBytes() {
+    return sessions.estimateCopyBytes() + ConsumerMemory.estimateUsedBytes(retention);
   }
 
   @Override

@@ -43,6 +43,12 @@ public sealed interface Proposal {
       return RecordBatches.getRecordCount(bytes, bytes.readerIndex());
     }
 
+    /** Returns whether {@code refusals} leave a record. */
+    public boolean hasRemainder(List<ConditionRefusal> refusals) {
+      return refusals.stream().mapToInt(refusal -> conditions.get(refusal.conditionIndex()).recordCount())
+          .sum() < getRecordCount();
+    }
+
     /** Releases this batch, and returns one of the records that {@code refusals} leave, if any. */
     public Optional<Batch> removeRecords(List<ConditionRefusal> refusals) {
       BitSet removedIndexes = new BitSet();

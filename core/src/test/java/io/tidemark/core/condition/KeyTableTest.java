@@ -2,18 +2,22 @@ package io.tidemark.core.condition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.core.consensus.KeyMemory;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class KeyTableTest {
-  private long freeBytes = Long.MAX_VALUE;
-  private final KeyTable table = new KeyTable(0, deltaBytes -> freeBytes -= deltaBytes);
+  private static final int LIMIT_BYTES = 1 << 20;
+
+  private final KeyMemory memory = new KeyMemory(LIMIT_BYTES);
 
   @Test
   void findsTheLastOffsetOfEachKeyAcrossGenerationsAndOffsetGaps() {
+    KeyTable table = new KeyTable(0, new KeyMemory(Long.MAX_VALUE).openAccount(() -> {}));
     Random random = new Random(1);
     long[] hashes = random.longs(5000).toArray();
     Map<Long, Long> expectedOffsets = new HashMap<>();
@@ -31,7 +35,7 @@ class KeyTableTest {
 
   @Test
   void keepsEveryKeyFromItsStartWithinTheMemoryOfTheNode() {
-    freeBytes = 1 << 20;
+    KeyTable table = new KeyTable(0, memory.openAccount(() -> {}));
     long[] hashes = new Random(2).longs(1_000_000).toArray();
     for (int offset = 0; offset < hashes.length; offset++) {
       table.addKey(hashes[offset], offset);
@@ -41,6 +45,31 @@ class KeyTableTest {
     assertThat(IntStream.range((int) table.getStartOffset(), hashes.length)
         .filter(offset -> table.findLastOffset(hashes[offset], 0) != offset)).isEmpty();
     table.close();
-    assertThat(freeBytes).isGreaterThanOrEqualTo(1 << 20);
+    assertThat(memory.openAccount(() -> {}).hasRoom(LIMIT_BYTES)).isTrue();
+  }
+
+  @Test
+  void takesItsShareFromIdleTables() {
+    KeyMemory largeMemory = new KeyMemory(32 << 20);
+    AtomicInteger requestCount = new AtomicInteger();
+    KeyTable idle = new KeyTable(0, largeMemory.openAccount(requestCount::incrementAndGet));
+    addKeys(idle, 4_000_000);
+    long idleStartOffset = idle.getStartOffset();
+    KeyTable late = new KeyTable(0, largeMemory.openAccount(() -> {}));
+
+    addKeys(late, 500_000);
+
+    assertThat(late.getStartOffset()).isZero();
+    assertThat(requestCount).hasValue(1);
+    assertThat(idle.yieldMemory()).isTrue();
+    assertThat(idle.getStartOffset()).isGreaterThan(idleStartOffset);
+    assertThat(idle.hasRoom(0)).isTrue();
+  }
+
+  private static void addKeys(KeyTable table, int keyCount) {
+    Random random = new Random(3);
+    for (int offset = 0; offset < keyCount; offset++) {
+      table.addKey(random.nextLong(), offset);
+    }
   }
 }

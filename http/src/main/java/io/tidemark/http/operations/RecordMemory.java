@@ -6,20 +6,16 @@ import io.tidemark.client.RecordBatch;
 import io.tidemark.http.exchange.Exchange;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Units;
+import io.tidemark.protocol.record.LargeBatchPermits;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.MemoryQuota;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 
 /** Makes reads take turns with the memory for their records, whose size is known only once they arrive. Thread-safe. */
 public final class RecordMemory {
-  /** The heap per batch that may be measured at once; measuring one decompresses it. */
-  private static final long HEAP_BYTES_PER_MEASUREMENT = 512 << 20;
-
   private final NodeResources resources;
   private final long heapBytes = Runtime.getRuntime().maxMemory();
-  private final Semaphore measurements = new Semaphore(Math.clamp(heapBytes / HEAP_BYTES_PER_MEASUREMENT, 1, 64), true);
 
   public RecordMemory(NodeResources resources) {
     this.resources = resources;
@@ -36,11 +32,12 @@ public final class RecordMemory {
   /** Waits for the heap that iterating {@code batch} needs. */
   MemoryQuota.Reservation reserveHeap(RecordBatch batch, Exchange exchange) {
     long sizeBytes;
-    measurements.acquireUninterruptibly();
+    // Measuring a batch decompresses it.
+    LargeBatchPermits.acquirePermit();
     try {
       sizeBytes = batch.estimateIterationBytes();
     } finally {
-      measurements.release();
+      LargeBatchPermits.releasePermit();
     }
     if (sizeBytes > heapBytes / 2) {
       throw new OperationFailure(ErrorCode.LIMIT_EXCEEDED.name(), "a record between the offsets " + batch.firstOffset()

@@ -27,6 +27,9 @@ public sealed interface ConsensusMessage {
   /** Between a read replica and the voter that supplies it. Committed entries are valid in any term. */
   sealed interface EntryStream extends ConsensusMessage {}
 
+  /** Copies a large state checkpoint, in any term. Needs format 4. */
+  sealed interface CheckpointTransfer extends ConsensusMessage {}
+
   /**
    * Asks whether the receiver would vote in the sender's next term. Changes no state.
    *
@@ -124,13 +127,13 @@ public sealed interface ConsensusMessage {
   @WireTag(163)
   record FrameArriving() implements ToLeader {}
 
-  /** The bytes from {@code position} of an encoded state checkpoint. Valid in any term. Needs format 4. */
+  /** The bytes from {@code position} of an encoded state checkpoint. */
   @WireTag(164)
-  record CheckpointPart(long transferId, int totalBytes, int position, byte[] bytes) implements ConsensusMessage {}
+  record CheckpointPart(long transferId, int totalBytes, int position, byte[] bytes) implements CheckpointTransfer {}
 
   /** Answers a {@link CheckpointPart} with the size of the prefix that the receiver holds. */
   @WireTag(165)
-  record CheckpointReceipt(long transferId, int receivedBytes) implements ConsensusMessage {}
+  record CheckpointReceipt(long transferId, int receivedBytes) implements CheckpointTransfer {}
 
   /** Tells the follower to campaign now. */
   @WireTag(8)

@@ -5,6 +5,7 @@ import io.tidemark.protocol.MalformedDataException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 import org.xerial.snappy.SnappyError;
 
 /** A reusable array for the records of one compressed batch. It refuses to grow past the largest batch. */
@@ -25,6 +26,17 @@ final class DecompressionBuffer {
     this.requiresPortable = requiresPortable;
   }
 
+  /** Returns the records, or null if they are invalid or exceed {@code limitBytes}. */
+  static @Nullable ByteBuffer tryDecompress(Compression compression, byte[] input, int limitBytes) {
+    DecompressionBuffer buffer = new DecompressionBuffer(false);
+    buffer.maxBytes = limitBytes;
+    try {
+      return buffer.runCodec(compression, input);
+    } catch (IOException e) {
+      return null;
+    }
+  }
+
   /**
    * Returns a view of the decompressed records, which is valid until the next call.
    *
@@ -32,12 +44,8 @@ final class DecompressionBuffer {
    *         a new batch or {@link #MAX_STORED_BYTES} for a stored one
    */
   ByteBuffer decompress(Compression compression, byte[] input) {
-    size = 0;
-    hasEmptyBlock = false;
     try {
-      compression.getCodec().decompress(input, this);
-    } catch (LinkageError | SnappyError e) {
-      throw new CodecUnavailableException(compression, e);
+      return runCodec(compression, input);
     } catch (IOException e) {
       if (!requiresPortable && maxBytes < MAX_STORED_BYTES) {
         maxBytes = MAX_STORED_BYTES;
@@ -45,6 +53,16 @@ final class DecompressionBuffer {
       }
       throw new MalformedDataException(
           "the " + compression + " data of a record batch cannot be decompressed: " + e.getMessage());
+    }
+  }
+
+  private ByteBuffer runCodec(Compression compression, byte[] input) throws IOException {
+    size = 0;
+    hasEmptyBlock = false;
+    try {
+      compression.getCodec().decompress(input, this);
+    } catch (LinkageError | SnappyError e) {
+      throw new CodecUnavailableException(compression, e);
     }
     return ByteBuffer.wrap(array, 0, size);
   }

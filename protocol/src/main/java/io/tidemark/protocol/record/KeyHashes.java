@@ -8,6 +8,9 @@ public final class KeyHashes {
   /** The hash of a record without a key, and of no other. */
   public static final long NO_KEY = 0;
 
+  /** A hash takes 8 bytes, but a node's heap is smaller than the direct memory against which batches count. */
+  public static final int QUOTA_BYTES_PER_RECORD = 32;
+
   private final long[] hashes;
 
   /** Decodes the valid batch in the readable bytes of {@code batch}. */

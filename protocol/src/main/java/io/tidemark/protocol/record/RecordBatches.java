@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.BitSet;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -103,9 +104,23 @@ public final class RecordBatches {
 
   /** Returns the uncompressed form of a compressed batch, for a {@link RecordCursor}. Its checksum is invalid. */
   public static byte[] decompressBatch(ByteBuf batch) {
+    return addHeader(batch,
+        new DecompressionBuffer(false).decompress(getCompression(batch, batch.readerIndex()), copyRecordBytes(batch)));
+  }
+
+  /** Like {@link #decompressBatch}, but empty if the batch is invalid or exceeds {@code limitBytes} in either form. */
+  public static Optional<byte[]> tryDecompressBatch(ByteBuf batch, int limitBytes) {
+    return batch.readableBytes() > limitBytes ? Optional.empty()
+        : Optional.ofNullable(DecompressionBuffer.tryDecompress(getCompression(batch, batch.readerIndex()),
+            copyRecordBytes(batch), limitBytes)).map(records -> addHeader(batch, records));
+  }
+
+  private static byte[] copyRecordBytes(ByteBuf batch) {
+    return ByteBufUtil.getBytes(batch, batch.readerIndex() + HEADER_BYTES, batch.readableBytes() - HEADER_BYTES);
+  }
+
+  private static byte[] addHeader(ByteBuf batch, ByteBuffer records) {
     int index = batch.readerIndex();
-    ByteBuffer records = new DecompressionBuffer(false).decompress(getCompression(batch, index),
-        ByteBufUtil.getBytes(batch, index + HEADER_BYTES, batch.readableBytes() - HEADER_BYTES));
     ByteBuffer result = ByteBuffer.allocate(HEADER_BYTES + records.limit());
     return result.put(batch.nioBuffer(index, HEADER_BYTES)).put(records.position(0))
         .putInt(LENGTH_INDEX, result.capacity() - LENGTH_END_INDEX).putShort(ATTRIBUTES_INDEX, (short) 0).array();

@@ -113,6 +113,16 @@ class CompressionTest {
     assertThatThrownBy(oversized::advance).isInstanceOf(MalformedDataException.class);
   }
 
+  @ParameterizedTest
+  @EnumSource(names = "NONE", mode = EnumSource.Mode.EXCLUDE)
+  void decompressesOnlyUpToTheGivenLimit(Compression compression) {
+    ByteBuf batch = buildKafkaBatch(List.of(createTextRecord(300_000)), compression);
+
+    assertThat(RecordBatches.tryDecompressBatch(batch, 200_000)).isEmpty();
+    assertThat(RecordBatches.tryDecompressBatch(batch, 400_000).orElseThrow())
+        .isEqualTo(RecordBatches.decompressBatch(batch));
+  }
+
   @Test
   void removingTheFirstRecordEnlargesNoOther() {
     List<TestRecord> records =

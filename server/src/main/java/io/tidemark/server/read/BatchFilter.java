@@ -4,12 +4,14 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.protocol.record.Compression;
+import io.tidemark.protocol.record.LargeBatchPermits;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.protocol.record.RecordMatcher;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Copies the matching records of one subscription into new batches. Those cover every scanned offset, so the reader
@@ -24,6 +26,7 @@ final class BatchFilter {
   private final DecompressedBatches decompressedBatches;
   /** The base offset of the next output batch. */
   private long nextOffset;
+  private boolean holdsPermit;
 
   BatchFilter(RecordFilter filter, long startOffset, DecompressedBatches decompressedBatches) {
     this.decompressedBatches = decompressedBatches;
@@ -33,6 +36,34 @@ final class BatchFilter {
 
   /** Filters buffers of consecutive batches. Throws {@link MalformedDataException} if one is damaged. */
   void filterBatches(List<ByteBuf> inputs, ByteBuf output) {
+    try {
+      copyMatches(inputs, output);
+    } finally {
+      if (holdsPermit) {
+        holdsPermit = false;
+        LargeBatchPermits.releasePermit();
+      }
+    }
+  }
+
+  /** The permit is kept to the end of the message, because compressing a large record takes as much heap again. */
+  private ByteBuffer decompressBatch(ByteBuf batch) {
+    ByteBuffer records = decompressedBatches.decompressBatch(batch, holdsPermit);
+    if (records != null) {
+      return records;
+    }
+    acquirePermit();
+    return Objects.requireNonNull(decompressedBatches.decompressBatch(batch, true));
+  }
+
+  private void acquirePermit() {
+    if (!holdsPermit) {
+      LargeBatchPermits.acquirePermit();
+      holdsPermit = true;
+    }
+  }
+
+  private void copyMatches(List<ByteBuf> inputs, ByteBuf output) {
     var builder = new RecordBatchBuilder(output);
     long scannedOffset = nextOffset;
     Compression compression = Compression.NONE;
@@ -45,7 +76,9 @@ final class BatchFilter {
           cursor.reset(view.limit(index + size).position(index));
         } else {
           compression = RecordBatches.getCompression(input, index);
-          cursor.reset(decompressedBatches.decompressBatch(input.slice(index, size)));
+          // The previous cursor would keep its batch's records while the next are decompressed.
+          cursor = new RecordCursor(view);
+          cursor.reset(decompressBatch(input.slice(index, size)));
         }
         boolean hasMatch = false;
         while (cursor.advance()) {
@@ -76,6 +109,9 @@ final class BatchFilter {
     ByteBuf output = builder.finishBatch();
     int startIndex = output.writerIndex() - builder.getSize();
     RecordBatches.setBaseOffset(output, startIndex, nextOffset);
+    if (compression != Compression.NONE && builder.getSize() > 2 * MAX_BATCH_BYTES) {
+      acquirePermit();
+    }
     RecordBatches.compressBatch(output, startIndex, builder.getRecordCount() == 0 ? Compression.NONE : compression);
     nextOffset = endOffset;
     return output;

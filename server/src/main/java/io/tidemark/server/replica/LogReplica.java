@@ -159,9 +159,12 @@ public final class LogReplica {
   }
 
   public void submitBatch(Proposal.Batch batch) {
-    MemoryQuota.Reservation reservation = services.resources().getRequestQuota().tryOverdraw(batch.getSize());
+    boolean hasKeys = hashesKeys;
+    MemoryQuota.Reservation reservation = services.resources().getRequestQuota()
+        .tryOverdraw(
+            batch.getSize() + (hasKeys ? (long) KeyHashes.QUOTA_BYTES_PER_RECORD * batch.getRecordCount() : 0));
     long arrivalNanos = eventLoop.getNanoTime();
-    KeyHashes keyHashes = hashesKeys ? new KeyHashes(batch.bytes()) : null;
+    KeyHashes keyHashes = hasKeys && reservation != null ? new KeyHashes(batch.bytes()) : null;
     var timedBatch = new Proposal.Batch(batch.append(), batch.bytes(), batch.largestRecordBytes(), batch.conditions(),
         keyHashes, response -> {
           if (reservation != null) {
@@ -451,7 +454,7 @@ public final class LogReplica {
     run = new ReplicaIncarnation(this,
         new ReplicaIncarnation.Setup(config, environment, services, loop, descriptor, store),
         markers.attachMarker(descriptor.logId(), durabilityMarkerStore), founding);
-    events.setRepairService(run.getRepairService());
+    events.attachRun(run);
     fullDisk.watchRun(run);
     discardedFiles.watchRun(run);
     run.start();

@@ -33,6 +33,7 @@ import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.transport.EventLoop;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -173,8 +174,23 @@ final class ReplicaIncarnation implements ReplicaHost {
     try {
       task.run();
     } catch (RuntimeException | Error e) {
-      failed = true;
-      setup.environment().onFatalError().accept(e);
+      handleTaskFailure(e);
+    }
+  }
+
+  /**
+   * Ends this run, whose state can no longer be trusted. A violated invariant, a failed write of a marker and an error
+   * of the JVM also stop the node. After any other exception the replica recovers from its files.
+   */
+  void handleTaskFailure(Throwable failure) {
+    failed = true;
+    if (failure instanceof RuntimeException exception && !(failure instanceof IllegalStateException)
+        && !(failure instanceof UncheckedIOException)) {
+      LOGGER.error("log {}: the replica restarts after an unexpected exception", setup.descriptor().name(), failure);
+      setup.environment().onReplicaError().accept(exception);
+      owner.restart("an unexpected exception, of which the node's log has the stack trace: " + failure);
+    } else {
+      setup.environment().onFatalError().accept(failure);
     }
   }
 
@@ -227,7 +243,11 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public void sendMessage(int nodeId, PeerMessage message, List<ByteBuf> payload) {
-    setup.loop().peerLinks().sendToPeer(nodeId, message, payload);
+    if (failed) {
+      payload.forEach(ByteBuf::release);
+    } else {
+      setup.loop().peerLinks().sendToPeer(nodeId, message, payload);
+    }
   }
 
   @Override
@@ -239,6 +259,16 @@ final class ReplicaIncarnation implements ReplicaHost {
   public void requestDrain() {
     active = true;
     queueDrain();
+  }
+
+  @Override
+  public void requestDrainFromAnyThread() {
+    executeAndDrain(() -> {});
+  }
+
+  @Override
+  public void runInBackground(Runnable task) {
+    setup.environment().computeExecutor().execute(task);
   }
 
   private void queueDrain() {

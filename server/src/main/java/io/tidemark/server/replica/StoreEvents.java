@@ -12,18 +12,19 @@ import org.jspecify.annotations.Nullable;
 final class StoreEvents implements Executor, StorageListener {
   private final LogReplica owner;
   private final EventLoop eventLoop;
-  private final Consumer<Throwable> onFatalError;
+  private Consumer<Throwable> onTaskFailure;
   private @Nullable RepairService repairService;
 
   StoreEvents(LogReplica owner, EventLoop eventLoop, Consumer<Throwable> onFatalError) {
     this.owner = owner;
     this.eventLoop = eventLoop;
-    this.onFatalError = onFatalError;
+    onTaskFailure = onFatalError;
   }
 
   /** Damage that is reported before this call is found again by the scrub. */
-  void setRepairService(RepairService service) {
-    repairService = service;
+  void attachRun(ReplicaIncarnation run) {
+    repairService = run.getRepairService();
+    onTaskFailure = run::handleTaskFailure;
   }
 
   @Override
@@ -32,7 +33,7 @@ final class StoreEvents implements Executor, StorageListener {
       try {
         task.run();
       } catch (RuntimeException | Error e) {
-        onFatalError.accept(e);
+        onTaskFailure.accept(e);
       }
     });
   }

@@ -33,12 +33,19 @@ public final class ClientSubscriptions {
           + " is in use, or the connection has " + MAX_SUBSCRIPTIONS + " subscriptions; close some"));
       return;
     }
+    boolean isCounted = request.logId() != LogDescriptor.METADATA_LOG_ID;
+    if (isCounted && !resources.getSubscriptionPermits().tryAcquire()) {
+      connection.send(requestId, Failure.of(ErrorCode.OVERLOADED, "this process has no heap for more subscriptions;"
+          + " read from another, use fewer readers or partitions, or give it a larger heap"));
+      return;
+    }
     var paced = new PacedConnection(connection, resources.getReaderEgress());
     // The nodes follow the metadata log through subscriptions, which must not wait behind those of readers.
     Subscription subscription = new Subscription(request.logId() == LogDescriptor.METADATA_LOG_ID ? connection : paced,
         requestId, request, resources.getReadQuota(request.logId()), () -> {
           subscriptions.remove(requestId);
           paced.discardFrames();
+          resources.getSubscriptionPermits().release(isCounted ? 1 : 0);
         });
     subscriptions.put(requestId, subscription);
     source.accept(subscription);

@@ -1,5 +1,6 @@
 package io.tidemark.server.runtime;
 
+import io.tidemark.core.consensus.KeyMemory;
 import io.tidemark.core.consensus.ReplicationMemory;
 import io.tidemark.core.consensus.StateBudget;
 import java.util.concurrent.atomic.AtomicLong;
@@ -10,12 +11,12 @@ final class AtomicReplicationMemory implements ReplicationMemory {
   private final StateBudget stateBudget;
   private final AtomicLong cachedBytes = new AtomicLong();
   private final AtomicLong unflushedBytes = new AtomicLong();
-  private final AtomicLong freeKeyTableBytes;
+  private final KeyMemory keyMemory;
 
   AtomicReplicationMemory(long limitBytes, long keyTableLimitBytes, long stateLimitBytes) {
     stateBudget = new StateBudget(stateLimitBytes);
     this.limitBytes = limitBytes;
-    freeKeyTableBytes = new AtomicLong(keyTableLimitBytes);
+    keyMemory = new KeyMemory(keyTableLimitBytes);
   }
 
   @Override
@@ -45,7 +46,7 @@ final class AtomicReplicationMemory implements ReplicationMemory {
   }
 
   @Override
-  public long addKeyTableBytes(long deltaBytes) {
-    return freeKeyTableBytes.addAndGet(-deltaBytes);
+  public KeyMemory getKeyMemory() {
+    return keyMemory;
   }
 }

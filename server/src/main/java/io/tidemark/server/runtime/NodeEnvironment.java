@@ -23,6 +23,7 @@ import java.util.random.RandomGenerator;
  * @param durabilityMarkerStores opens the durability marker of a log, by log id
  * @param random used only during {@code Node.start}, to seed other generators
  * @param onFatalError stops the process; called after a failed flush or a violated invariant
+ * @param onReplicaError is told of any other exception in a replica, which then restarts; tests make it fatal
  * @param objectStores opens the store of an archive, by URI
  * @param asyncWriters returns an event loop's writer for {@code async-writes}, if any; called on that loop
  * @param computeExecutor runs filters and long computations, which must wait for no event loop or disk
@@ -33,7 +34,7 @@ public record NodeEnvironment(Network network, StorageContext storage,
     RandomGenerator random, Consumer<Throwable> onFatalError, Consumer<ReplicaEvent> onReplicaEvent,
     WarmUpControl warmUp, Executor computeExecutor, int formatVersion, ResourceLimits limits,
     PersistentMarkerStore markerStore, Function<String, ObjectStore> objectStores,
-    Function<EventLoop, Optional<AsyncWriter>> asyncWriters) {
+    Function<EventLoop, Optional<AsyncWriter>> asyncWriters, Consumer<? super RuntimeException> onReplicaError) {
   /** Leaves most processors to the event loops. Its threads start on demand. */
   public static final Executor COMPUTE_POOL =
       Executors.newFixedThreadPool(Math.max(2, Runtime.getRuntime().availableProcessors() / 4),
@@ -50,6 +51,6 @@ public record NodeEnvironment(Network network, StorageContext storage,
       RandomGenerator random, Consumer<Throwable> onFatalError) {
     this(network, storage, durabilityMarkerStores, random, onFatalError, _ -> {}, WarmUpControl.NONE, COMPUTE_POOL,
         FormatVersion.CURRENT, ResourceLimits.UNLIMITED, PersistentMarkerStore.NONE, NO_OBJECT_STORES,
-        _ -> Optional.empty());
+        _ -> Optional.empty(), onFatalError);
   }
 }

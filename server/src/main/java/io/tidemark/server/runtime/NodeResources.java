@@ -8,6 +8,7 @@ import io.tidemark.transport.MemoryQuota;
 import io.tidemark.transport.ResponseBudget;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /**
  * Divides a node's memory and descriptors among their uses, for all listeners and logs together. What is not assigned
@@ -16,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class NodeResources {
   /** An estimate of the heap for one unanswered request: its message, tasks, futures and answer. */
   private static final int OPEN_REQUEST_BYTES = 1 << 10;
+  private static final int SUBSCRIPTION_BYTES = 1 << 10;
 
   private final ResourceLimits limits;
   private final ReplicaLimit replicaLimit;
@@ -28,6 +30,7 @@ public final class NodeResources {
   private final MemoryQuota httpRecordQuota;
   private final ResponseBudget responseBudget;
   private final OpenRequestLimit openRequestLimit;
+  private final Semaphore subscriptionPermits;
   private final ReaderEgress readerEgress;
   private final Map<EventLoop, DecompressionScheduler> schedulersByLoop = new ConcurrentHashMap<>();
 
@@ -47,6 +50,7 @@ public final class NodeResources {
     catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);
     httpReceiveQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop, readStallSeconds);
     httpRecordQuota = new MemoryQuota(limits.heapBytes() / 4, timerLoop, readStallSeconds);
+    subscriptionPermits = new Semaphore(Math.clamp(limits.heapBytes() / 5 / SUBSCRIPTION_BYTES, 1, Integer.MAX_VALUE));
     readerEgress = new ReaderEgress(timerLoop);
     openRequestLimit = new OpenRequestLimit(limits.heapBytes() / 16 / OPEN_REQUEST_BYTES);
     responseBudget = new ResponseBudget(Math.max(limits.directBytes() / 16, Limits.MAX_FRAME_BYTES / 2),
@@ -87,6 +91,11 @@ public final class NodeResources {
   /** Returns the memory for the batches that wait for their users' quotas. */
   public long getMaxDelayedBytes() {
     return maxDelayedBytes;
+  }
+
+  /** Returns one permit for each subscription that the heap allows. It is never waited for. */
+  public Semaphore getSubscriptionPermits() {
+    return subscriptionPermits;
   }
 
   public OpenRequestLimit getOpenRequestLimit() {

@@ -220,7 +220,8 @@ public final class SimulatedNode implements NodeDisk {
         error -> fatalError = Objects.requireNonNullElse(fatalError, error), world.coverage()::recordEvent,
         WarmUpControl.NONE, new SimulatedEventLoop(started, world.parameters().maxTaskDelayNanos), formatVersion,
         resourceLimits, markerStore, _ -> world.objectStore().connectProcess(started, config.nodeId()),
-        loop -> Optional.of(new SimulatedAsyncWriter(storage.writeExecutor(), loop)));
+        loop -> Optional.of(new SimulatedAsyncWriter(storage.writeExecutor(), loop)),
+        error -> fatalError = Objects.requireNonNullElse(fatalError, error));
     runTask(() -> {
       try {
         node = Node.start(config, environment);

@@ -65,6 +65,19 @@ class ConditionalAppendTest extends Scenario {
     assertThat(cluster.awaitResult(append(session, 4, 4, "a"))).isEqualTo("4");
   }
 
+  @Test
+  void keepsTheOrderOfOtherSessionsWhileItRecompressesBatches() {
+    var compressing = cluster.createClient(ClientOptions.builder().compression(Compression.GZIP)).getAsyncClient();
+    List<AsyncSession> sessions =
+        Stream.generate(() -> cluster.awaitResult(compressing.openSession(log, "", TIMEOUT))).limit(8).toList();
+
+    var outcomes = IntStream.range(0, 40).mapToObj(index -> append(sessions.get(index % 8), NO_OFFSET, 0,
+        "key-" + index % 20 + "x".repeat(500))).toList();
+
+    assertThat(outcomes.stream().map(cluster::awaitResult).filter(outcome -> !outcome.equals("CONDITION_FAILED"))
+        .map(Integer::valueOf)).containsExactlyInAnyOrderElementsOf(IntStream.range(0, 20).boxed().toList());
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3, 4})
   void recoversAllRecordsOrNoneAfterAPowerLossDuringTheAppend(int flushedCount) {

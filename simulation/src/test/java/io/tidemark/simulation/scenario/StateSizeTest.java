@@ -101,6 +101,22 @@ class StateSizeTest extends MoveScenario {
         new SessionCommand.OpenSession("job")))).isInstanceOf(SessionResponse.SessionOpened.class);
   }
 
+  @Test
+  void stopsApplyingWhileAStalledDiskHoldsTooManyCopiesOfTheState() {
+    openSessions("operator", IntStream.range(0, 100).mapToObj(index -> "job-" + index).toList());
+    nodeE.setResourceLimits(new ResourceLimits(HEAP_BYTES, Long.MAX_VALUE, Long.MAX_VALUE));
+    restartNode(nodeE);
+    cluster.runFor(OBSERVATION_TIME);
+    int segmentCount = getRaft(nodeE).getSegments().getStarts().size();
+
+    nodeE.stallDisk();
+    producer.appendSegments(20);
+
+    // Each copy counts 100 KiB, of the 256 KiB for all.
+    assertThat(getRaft(nodeE).getSegments().getStarts()).hasSize(segmentCount + 3);
+    assertThat(getRaft(nodeA).getSegments().getStarts()).hasSizeGreaterThan(segmentCount + 10);
+  }
+
   private static boolean isLimitExceeded(Response response) {
     return response instanceof Failure failure && failure.code() == ErrorCode.LIMIT_EXCEEDED;
   }

@@ -17,6 +17,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,6 +53,7 @@ public final class LogMaintenance {
   private final SparePool spares;
   /** Those of the running batch, after any for which the disk had no space. Used only on the queue. */
   private final Deque<CheckpointRequest> unwrittenCheckpoints = new ArrayDeque<>();
+  private final AtomicInteger queuedCheckpointCount = new AtomicInteger();
   private volatile boolean hasPostponedCheckpoints;
   /** The batch whose task is the last in the queue and has not begun. */
   private @Nullable Batch openBatch;
@@ -71,7 +73,13 @@ public final class LogMaintenance {
 
   /** Seals the segments before the checkpoint and stores it, unless the log now starts after it. */
   public synchronized void saveCheckpoint(LogDirectory directory, CapturedRaftSnapshot checkpoint, Runnable onDurable) {
+    queuedCheckpointCount.incrementAndGet();
     joinBatch(directory).checkpoints.add(new CheckpointRequest(directory, checkpoint, onDurable));
+  }
+
+  /** Excludes those that a full disk has postponed, since only further entries can make room for them. */
+  public int getQueuedCheckpointCount() {
+    return queuedCheckpointCount.get();
   }
 
   /** Tries again to store the checkpoints for which the disk had no space. Every other request does so too. */
@@ -149,6 +157,7 @@ public final class LogMaintenance {
       // Stopping the replica would also stop the deletions that make room.
       LOGGER.warn("Postponing {} state checkpoints: {}", unwrittenCheckpoints.size(), e.getMessage());
     }
+    queuedCheckpointCount.addAndGet(-batch.checkpoints.size());
     hasPostponedCheckpoints = !unwrittenCheckpoints.isEmpty();
     if (batch.spareRequested) {
       spares.ensureSpare(directory);
