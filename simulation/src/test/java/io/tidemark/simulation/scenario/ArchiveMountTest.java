@@ -7,6 +7,7 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
+import io.tidemark.simulation.runtime.SimulatedObjectStore.Operation;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -76,6 +77,21 @@ class ArchiveMountTest extends Scenario {
     assertThat(getArchive().problem()).contains("not mounted");
     unmountStore();
     appendAndArchive(1);
+  }
+
+  /** {@code ArchiveIsComplete} fails if the commit lacks its manifest. */
+  @Test
+  void manifestThatIsWrittenToAnotherStoreIsWrittenAgain() {
+    upgradeAllNodes();
+    enableArchive();
+    appendAndArchive(1);
+    cluster.runFor(TIMEOUT);
+    store.replaceContent((operation, key) -> operation == Operation.PUT && key.contains("/manifests/"), 2);
+
+    producer.appendRecord();
+    appendAndArchive(0);
+
+    assertThat(getArchive().archived().offset()).isEqualTo(2);
   }
 
   private void upgradeAllNodes() {
