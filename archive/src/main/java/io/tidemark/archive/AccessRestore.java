@@ -113,9 +113,7 @@ public final class AccessRestore {
     try {
       return reader.listManifests(logName).stream();
     } catch (ArchiveException e) {
-      if (e.getKind() == ArchiveException.Kind.UNAVAILABLE) {
-        throw e;
-      }
+      var _ = e.requireDamage();
       return Stream.empty();
     }
   }

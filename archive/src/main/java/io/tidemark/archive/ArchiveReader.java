@@ -73,7 +73,8 @@ public final class ArchiveReader {
     return store;
   }
 
-  Optional<Manifest> findManifest(ArchiveKeys keys) {
+  /** Returns the newest manifest of an instance. */
+  public Optional<Manifest> findManifest(ArchiveKeys keys) {
     return awaitResult(Manifest.readNewest(store, keys));
   }
 

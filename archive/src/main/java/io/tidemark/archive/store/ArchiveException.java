@@ -26,6 +26,14 @@ public final class ArchiveException extends RuntimeException {
     this.kind = kind;
   }
 
+  /** Returns this failure if it concerns one object. One of the whole store is thrown. */
+  public ArchiveException requireDamage() {
+    if (kind == Kind.UNAVAILABLE) {
+      throw this;
+    }
+    return this;
+  }
+
   public Kind getKind() {
     return kind;
   }

@@ -10,6 +10,7 @@ import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.DamagedLogs;
 import io.tidemark.cli.command.Formats;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
@@ -24,6 +25,7 @@ import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogSettings;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -160,30 +162,42 @@ public final class RestoreCommands {
     @Override
     protected void run(TidemarkClient client) {
       archive.useArchive(reader -> {
-        List<List<Manifest>> logs = selectLogs(listExistingNames(client), reader);
+        var damagedLogs = new DamagedLogs(getOutput());
+        List<List<Manifest>> logs = selectLogs(listExistingNames(client), reader, damagedLogs);
         // A repetition skips the logs that exist, so their grants and tokens come first.
         new AccessRestorer(client, reader, getOutput()).restoreSiteAccess(logs.stream().map(List::getFirst).toList());
-        logs.forEach(manifests -> restoreLog(client, reader, manifests, Long.MAX_VALUE));
+        for (List<Manifest> manifests : logs) {
+          damagedLogs.runForLog(Partitions.getLogName(manifests.getFirst().keys().logName()),
+              () -> restoreLog(client, reader, manifests, Long.MAX_VALUE));
+        }
+        damagedLogs.requireNone();
       });
     }
 
     /** Returns the manifests of each log's partitions, and prints the logs that it omits. */
-    private List<List<Manifest>> selectLogs(Set<String> existingNames, ArchiveReader reader) {
+    private List<List<Manifest>> selectLogs(Set<String> existingNames, ArchiveReader reader, DamagedLogs damagedLogs) {
       InstanceSelector selector = archive.createSelector(reader);
+      Set<String> names = new LinkedHashSet<>();
+      for (String storedName : reader.listLogNames()) {
+        damagedLogs.runForLog(storedName,
+            () -> selector.listManifests(storedName).forEach(_ -> names.add(Partitions.getLogName(storedName))));
+      }
+      if (names.isEmpty() && damagedLogs.isEmpty()) {
+        throw archive.createNoMatchFailure();
+      }
       List<List<Manifest>> logs = new ArrayList<>();
-      archive.listManifests(selector, reader.listLogNames()).stream()
-          .map(manifest -> Partitions.getLogName(manifest.keys().logName())).distinct().forEach(name -> {
-            List<Manifest> candidates = selector.listCandidates(name);
-            if (existingNames.contains(name)) {
-              getOutput().printResult(Results.createLogResult(name).put("restored", false),
-                  "Skipped log " + name + ", which exists.");
-            } else if (!candidates.isEmpty()
-                && candidates.stream().allMatch(manifest -> reader.isClosed(manifest) && !selector.isNamed(manifest))) {
-              printClosedLog(name, candidates.stream().allMatch(Manifest::deleted));
-            } else {
-              logs.add(selector.selectPartitions(name));
-            }
-          });
+      names.forEach(name -> damagedLogs.runForLog(name, () -> {
+        List<Manifest> candidates = selector.listCandidates(name);
+        if (existingNames.contains(name)) {
+          getOutput().printResult(Results.createLogResult(name).put("restored", false),
+              "Skipped log " + name + ", which exists.");
+        } else if (!candidates.isEmpty()
+            && candidates.stream().allMatch(manifest -> reader.isClosed(manifest) && !selector.isNamed(manifest))) {
+          printClosedLog(name, candidates.stream().allMatch(Manifest::deleted));
+        } else {
+          logs.add(selector.selectPartitions(name));
+        }
+      }));
       return logs;
     }
 

@@ -54,8 +54,12 @@ public final class ArchiveOptions {
   public List<Manifest> listManifests(InstanceSelector selector, List<String> logNames) {
     List<Manifest> manifests = logNames.stream().flatMap(name -> selector.listManifests(name).stream()).toList();
     if (manifests.isEmpty()) {
-      throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive at " + uri + " has no matching log");
+      throw createNoMatchFailure();
     }
     return manifests;
+  }
+
+  public CommandFailure createNoMatchFailure() {
+    return new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive at " + uri + " has no matching log");
   }
 }

@@ -2,23 +2,30 @@ package io.tidemark.cli.stream;
 
 import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
+import io.tidemark.archive.ArchiveAudit;
+import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
+import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.BaseCommand;
 import io.tidemark.cli.command.CommandFailure;
 import io.tidemark.cli.command.Converters;
+import io.tidemark.cli.command.DamagedLogs;
 import io.tidemark.cli.command.FilterOptions;
+import io.tidemark.cli.command.PartitionOption;
 import io.tidemark.client.LogRecord;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.record.RecordMatcher;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,8 +39,8 @@ public final class ArchiveCommands {
   private ArchiveCommands() {}
 
   @Command(name = "verify", description = "Read every entry, state checkpoint, stored snapshot and decision that a "
-      + "reader or a restore needs, and check them. Fails at the first object that is missing or damaged.")
-  static final class Verify extends BaseCommand {
+      + "reader or a restore needs, and check them. Fails at the end if any object is missing or damaged.")
+  static final class Verify extends BaseCommand implements ArchiveAudit.Listener {
     @Parameters(arity = "0..1", paramLabel = "LOG", converter = Converters.LogNameConverter.class,
         description = "The log's name. Default: all.")
     private @Nullable String logName;
@@ -41,20 +48,45 @@ public final class ArchiveCommands {
     @Mixin
     private ArchiveOptions archive = new ArchiveOptions();
 
+    private @Nullable DamagedLogs damagedLogs;
+    private int instanceCount;
+
     @Override
     protected void run() {
-      archive.useArchive(reader -> {
-        for (Manifest manifest : archive.listManifests(archive.createSelector(reader),
-            logName == null ? reader.listLogNames() : List.of(logName))) {
-          ArchiveVerifier.Report report = ArchiveVerifier.verifyInstance(reader, manifest);
-          getOutput().printResult(JsonObject.fromRecord(report).put("valid", true),
-              "Verified " + report.log() + " (instance " + report.instance() + "): offsets [" + report.floorOffset()
-                  + ", "
-                  + report.endOffset() + "), " + Units.formatSize(report.entryBytes()) + ", " + report.snapshotCount()
-                  + " stored snapshot(s), " + report.decisionCount() + " decision(s).");
-          getOutput().flush();
-        }
-      });
+      var damaged = new DamagedLogs(getOutput());
+      damagedLogs = damaged;
+      archive.useArchive(reader -> new ArchiveAudit(reader, archive.createSelector(reader), this)
+          .verifyLogs(Optional.ofNullable(logName)));
+      damaged.requireNone();
+      if (instanceCount == 0) {
+        throw archive.createNoMatchFailure();
+      }
+    }
+
+    @Override
+    public void onVerified(ArchiveVerifier.Report report) {
+      printInstance(JsonObject.fromRecord(report).put("valid", true),
+          "Verified " + report.log() + " (instance " + report.instance() + "): offsets [" + report.floorOffset() + ", "
+              + report.endOffset() + "), " + Units.formatSize(report.entryBytes()) + ", " + report.snapshotCount()
+              + " stored snapshot(s), " + report.decisionCount() + " decision(s).");
+    }
+
+    @Override
+    public void onAbandoned(ArchiveKeys keys) {
+      printInstance(Results.createLogResult(keys.logName()).put("instance", keys.instance()).put("valid", false),
+          "Skipped " + keys.logName() + " (instance " + keys.instance() + "), which cannot be restored: its pin was "
+              + "removed, as after a drill, and its source has been cut.");
+    }
+
+    @Override
+    public void onDamaged(String damagedName, ArchiveException damage) {
+      Objects.requireNonNull(damagedLogs).recordDamage(damagedName, damage);
+    }
+
+    private void printInstance(JsonObject result, String text) {
+      instanceCount++;
+      getOutput().printResult(result, text);
+      getOutput().flush();
     }
   }
 
@@ -83,29 +115,62 @@ public final class ArchiveCommands {
     @Mixin
     private FilterOptions filter = new FilterOptions();
 
+    @Mixin
+    private PartitionOption partition = new PartitionOption();
+
+    private long nextOffset;
+
     @Override
     protected void run() {
+      archive.useArchive(reader -> {
+        Manifest manifest = selectManifest(archive.createSelector(reader));
+        nextOffset = Objects.requireNonNullElse(fromOffset, manifest.floorOffset());
+        try {
+          printRecords(reader, manifest);
+        } catch (ArchiveException e) {
+          if (e.getKind() == ArchiveException.Kind.MISSING) {
+            // A cut of the running log may have overtaken this read.
+            reader.findManifest(manifest.keys()).ifPresent(this::requireArchivedOffset);
+          }
+          throw e;
+        }
+      });
+    }
+
+    private Manifest selectManifest(InstanceSelector selector) {
+      String name = partition.qualifyName(logName);
+      if (Partitions.findIndex(name).isEmpty() && selector.listManifests(name).isEmpty()) {
+        selector.listManifests(Partitions.formatName(name, 0)).stream().findFirst().ifPresent(first -> {
+          throw new IllegalArgumentException("log " + Names.quote(name) + " has " + first.descriptor().partitionCount()
+              + " partitions; pass --partition");
+        });
+      }
+      return selector.selectManifest(name);
+    }
+
+    private void printRecords(ArchiveReader reader, Manifest manifest) {
       var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
       var matcher = new RecordMatcher(filter.getFilter());
-      archive.useArchive(reader -> {
-        Manifest manifest = archive.createSelector(reader).selectManifest(logName);
-        long startOffset = Objects.requireNonNullElse(fromOffset, manifest.floorOffset());
-        long endOffset = manifest.getRange().endOffset();
-        if (startOffset < manifest.floorOffset() || startOffset > endOffset) {
-          throw new CommandFailure(
-              (startOffset > endOffset ? ErrorCode.OFFSET_OUT_OF_RANGE : ErrorCode.BELOW_FLOOR).name(),
-              "offset " + startOffset + " is outside the archived offsets [" + manifest.floorOffset() + ", " + endOffset
-                  + "]");
+      requireArchivedOffset(manifest);
+      reader.visitRecords(manifest, nextOffset, cursor -> {
+        if (remainingCount > 0 && matcher.test(cursor)) {
+          printer.printRecord(new LogRecord(cursor.getOffset(), cursor.getTimestamp(), cursor.copyKey(),
+              cursor.copyValue(), cursor.copyHeaders()), "");
+          remainingCount--;
         }
-        reader.visitRecords(manifest, startOffset, cursor -> {
-          if (remainingCount > 0 && matcher.test(cursor)) {
-            printer.printRecord(new LogRecord(cursor.getOffset(), cursor.getTimestamp(), cursor.copyKey(),
-                cursor.copyValue(), cursor.copyHeaders()), "");
-            remainingCount--;
-          }
-          return remainingCount > 0;
-        });
+        nextOffset = cursor.getOffset() + 1;
+        return remainingCount > 0;
       });
+    }
+
+    private void requireArchivedOffset(Manifest manifest) {
+      long endOffset = manifest.getRange().endOffset();
+      if (nextOffset < manifest.floorOffset() || nextOffset > endOffset) {
+        throw new CommandFailure(
+            (nextOffset > endOffset ? ErrorCode.OFFSET_OUT_OF_RANGE : ErrorCode.BELOW_FLOOR).name(),
+            "offset " + nextOffset + " is outside the archived offsets [" + manifest.floorOffset() + ", " + endOffset
+                + "]");
+      }
     }
   }
 

@@ -346,7 +346,7 @@ class ArchiveIT {
     });
   }
 
-  private static void waitUntil(BooleanSupplier condition) {
+  static void waitUntil(BooleanSupplier condition) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {
       assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TestCluster.TIMEOUT);

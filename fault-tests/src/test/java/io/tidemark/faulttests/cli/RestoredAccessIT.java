@@ -10,10 +10,7 @@ import io.tidemark.archive.store.S3Options;
 import io.tidemark.protocol.model.Grant;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.locks.LockSupport;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -34,7 +31,7 @@ class RestoredAccessIT {
       for (String logName : List.of("clicks", "orders", "trial")) {
         original.runCommand("log create", logName, "--set", "archive-interval=100ms", "--set", "archive-uri=" + uri)
             .expectSuccess();
-        waitUntil(() -> !reader.listManifests(logName).isEmpty());
+        ArchiveIT.waitUntil(() -> !reader.listManifests(logName).isEmpty());
       }
       original.runCommand("log delete trial").expectSuccess();
       original.runCommand("log restore trial --reason mistake --uri", uri).expectSuccess();
@@ -43,7 +40,7 @@ class RestoredAccessIT {
 
       original.runCommand("log update clicks --set archive-uri=").expectSuccess();
       original.runCommand("access revoke former read clicks").expectSuccess();
-      waitUntil(() -> {
+      ArchiveIT.waitUntil(() -> {
         List<Manifest> manifests =
             Stream.of("clicks", "orders").flatMap(name -> reader.listManifests(name).stream()).toList();
         return new AccessRestore(reader, "other", "other").selectAccess(manifests).current().grants().stream()
@@ -58,14 +55,6 @@ class RestoredAccessIT {
       restored.runCommand("access revoke auditor read *").expectSuccess();
       restored.runCommand("log restore trial --reason audit --uri", uri).expectSuccess();
       assertThat(listGrants(restored)).isEmpty();
-    }
-  }
-
-  private static void waitUntil(BooleanSupplier condition) {
-    long startNanos = System.nanoTime();
-    while (!condition.getAsBoolean()) {
-      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofMinutes(1));
-      LockSupport.parkNanos(Duration.ofMillis(50).toNanos());
     }
   }
 
