@@ -17,8 +17,8 @@ import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.transport.EventLoop;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
@@ -29,6 +29,8 @@ import java.util.function.Supplier;
 final class ConsumerLease {
   private static final long NOT_OPENED = -3;
   private static final long UNREGISTERED = -2;
+  private static final Set<ErrorCode> OUTAGE_CODES =
+      Set.of(ErrorCode.NO_QUORUM, ErrorCode.UNREACHABLE, ErrorCode.OUTCOME_UNKNOWN);
 
   private final Response.LogLocation location;
   private final String name;
@@ -43,6 +45,7 @@ final class ConsumerLease {
   /** False once the consumer was found to have no pending rewind or restore. Another one would end this lease. */
   private boolean mayBeSuspended = true;
   private boolean mayHaveNewEpoch;
+  private boolean isUnavailable;
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
 
   private ConsumerLease(Response.LogLocation location, String name, EventLoop eventLoop, boolean isShared) {
@@ -94,6 +97,16 @@ final class ConsumerLease {
   /** Returns whether the last command would have changed the epoch, and has an unknown outcome. */
   boolean mayHaveNewEpoch() {
     return mayHaveNewEpoch;
+  }
+
+  /** Returns whether the last request found no majority of the log. */
+  boolean isUnavailable() {
+    return isUnavailable;
+  }
+
+  /** Returns whether the log is one of several partitions, and no member can start to read it. */
+  boolean mustBeWithheld() {
+    return location.partitionCount() > 1 && (isUnavailable || epoch == NOT_OPENED);
   }
 
   /** Returns whether the members have started at offset 0, and nothing has been held for them since. */
@@ -269,7 +282,12 @@ final class ConsumerLease {
   }
 
   private CompletableFuture<Response> findStart(Caller caller) {
-    return caller.queryLog(location, new Query.FindStart(name)).thenApplyAsync(Function.identity(), eventLoop);
+    return caller.queryLog(location, new Query.FindStart(name)).thenApplyAsync(this::recordAvailability, eventLoop);
+  }
+
+  private Response recordAvailability(Response response) {
+    isUnavailable = response instanceof Failure failure && OUTAGE_CODES.contains(failure.code());
+    return response;
   }
 
   private CompletableFuture<Response> commitCommand(Caller caller, Command command) {
@@ -280,7 +298,7 @@ final class ConsumerLease {
       }
       mayHaveNewEpoch = !(command instanceof ConsumerCommand.Checkpoint) && response instanceof Failure failure
           && failure.code() == ErrorCode.OUTCOME_UNKNOWN;
-      return response;
+      return recordAvailability(response);
     }, eventLoop);
   }
 

@@ -61,6 +61,7 @@ final class Group {
   private int generation;
   private String protocol = "";
   private long phaseStartNanos;
+  private WithheldPartitions withheld = WithheldPartitions.NONE;
 
   Group(EventLoop eventLoop, LostMembers lostMembers) {
     this.lostMembers = lostMembers;
@@ -149,13 +150,25 @@ final class Group {
     }
     CompletableFuture<Member.Synced> result = Objects.requireNonNull(members.get(key.memberId())).awaitSync();
     if (state == State.SYNCING && key.memberId().equals(members.firstEntry().getKey())) {
-      members.values().forEach(member -> member.assignment = assignments.getOrDefault(member.id, Member.NO_BYTES));
+      withheld = !WithheldPartitions.isSupportedBy(List.of(protocol)) ? WithheldPartitions.NONE
+          : new WithheldPartitions(leases.streamTopics().flatMap(leases::streamLeases)
+              .filter(ConsumerLease::mustBeWithheld).map(lease -> lease.getLocation().name())
+              .collect(Collectors.toSet()));
+      members.values().forEach(member -> member.assignment =
+          withheld.filterAssignment(assignments.getOrDefault(member.id, Member.NO_BYTES)));
       state = State.STABLE;
     }
     if (state == State.STABLE) {
       members.values().forEach(member -> member.completeSync(KafkaError.NONE));
     }
     return result;
+  }
+
+  /** Starts a rebalance if no member has the log of {@code lease}, and that has a majority again. */
+  void reassignIfAvailable(ConsumerLease lease) {
+    if (state == State.STABLE && !lease.isUnavailable() && withheld.logNames().contains(lease.getLocation().name())) {
+      startRebalance();
+    }
   }
 
   KafkaError recordHeartbeat(MemberKey key) {

@@ -10,6 +10,7 @@ import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metrics.KafkaRefusal;
@@ -24,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -93,7 +95,7 @@ public final class GroupCoordinator {
       scheduleTick();
       group.openJoins.add(subscriber);
       int resetCount = group.resetCount;
-      return Futures.mapAll(request.topics(), topic -> openLease(caller, header, request.groupId(), group, topic))
+      return Futures.mapAll(request.topics(), topic -> openLease(caller, header, request, group, topic))
           .thenComposeAsync(errors -> error == KafkaError.NONE && errors.stream().allMatch(KafkaError.NONE::equals)
               ? registerGroup(caller, header, request, group)
               : CompletableFuture.completedFuture(errors), eventLoop)
@@ -131,7 +133,10 @@ public final class GroupCoordinator {
       KafkaError error = group.recordHeartbeat(key);
       for (ConsumerLease lease : group.leases.selectForVerification()) {
         if (error == KafkaError.NONE && !lease.isBusy()) {
-          lease.verifyEpoch(caller).thenAcceptAsync(response -> resetIfFenced(group, lease, response), eventLoop);
+          lease.verifyEpoch(caller).thenAcceptAsync(response -> {
+            resetIfFenced(group, lease, response);
+            group.reassignIfAvailable(lease);
+          }, eventLoop);
         }
       }
       return CompletableFuture.completedFuture(error);
@@ -271,15 +276,27 @@ public final class GroupCoordinator {
   }
 
   /** A subscription may name a topic that does not exist yet; its members join again when it appears. */
-  private CompletableFuture<KafkaError> openLease(Caller caller, Request header, String groupId, Group group,
+  private CompletableFuture<KafkaError> openLease(Caller caller, Request header, JoinRequest request, Group group,
       String topic) {
     // With the cached location of a deleted log, the member would read its successor without holding the floor.
     return caller.resolvePartitions(topic)
         .thenCompose(locations -> ConcurrentCalls.callEach(IntStream.range(0, locations.size()).boxed().toList(),
-            index -> openPartition(caller, header, groupId, group,
+            index -> openPartition(caller, header, request.groupId(), group,
                 new Partition<>(topic, index, locations.get(index)))))
-        .thenApply(
-            errors -> errors.stream().filter(error -> error != KafkaError.NONE).findFirst().orElse(KafkaError.NONE));
+        .thenApplyAsync(errors -> {
+          Set<Integer> withheld = group.leases.streamLeases(topic).filter(lease -> isWithheld(request, lease))
+              .map(lease -> Partitions.findIndex(lease.getLocation().name()).orElse(0)).collect(Collectors.toSet());
+          return IntStream.range(0, errors.size())
+              .filter(index -> errors.get(index) != KafkaError.COORDINATOR_LOAD_IN_PROGRESS
+                  || !withheld.contains(index) || withheld.size() == errors.size())
+              .mapToObj(errors::get).filter(error -> error != KafkaError.NONE).findFirst().orElse(KafkaError.NONE);
+        }, eventLoop);
+  }
+
+  /** Returns whether the member joins without the partition of {@code lease}. See {@link WithheldPartitions}. */
+  private static boolean isWithheld(JoinRequest request, ConsumerLease lease) {
+    return lease.isUnavailable() && lease.mustBeWithheld()
+        && WithheldPartitions.isSupportedBy(request.protocols().keySet());
   }
 
   private CompletableFuture<KafkaError> openPartition(Caller caller, Request header, String groupId, Group group,
@@ -302,7 +319,7 @@ public final class GroupCoordinator {
       return CompletableFuture.completedFuture(List.of());
     }
     List<ConsumerLease> leases = request.topics().stream().distinct().flatMap(group.leases::streamLeases)
-        .filter(ConsumerLease::isUnregistered).toList();
+        .filter(lease -> lease.isUnregistered() && !isWithheld(request, lease)).toList();
     if (!leases.isEmpty() && request.topics().stream().flatMap(group.leases::streamLeases).count() == leases.size()) {
       lostMembers.addNewGroup(request.groupId());
     }

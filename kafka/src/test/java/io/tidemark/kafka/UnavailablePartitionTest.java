@@ -1,0 +1,81 @@
+package io.tidemark.kafka;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.model.NodeInfo;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
+import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.SyncGroupResponseData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.utils.Utils;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("long")
+class UnavailablePartitionTest {
+  private static final List<TopicPartition> PARTITIONS =
+      List.of(new TopicPartition("orders", 0), new TopicPartition("orders", 1));
+
+  @Test
+  void groupGetsAPartitionOnlyWhileThatHasAMajority(@TempDir Path directory) throws IOException {
+    try (var cluster = new TestCluster(directory, 6, Map.of("rebalance-delay", "off", "leader-balance-interval", "off"),
+        ClientOptions.DEFAULTS)) {
+      cluster.getAdmin().createPartitionedLog("orders", 2, Map.of("max-bytes", "16MiB"));
+      moveLog(cluster, "orders:0", List.of(1, 2, 3, 4, 5));
+      moveLog(cluster, "orders:1", List.of(2, 3, 4, 5, 6));
+      List.of(4, 5, 6).forEach(cluster::stopNode);
+
+      JoinGroupResponseData member = joinGroup(cluster, "");
+      assertThat(syncGroup(cluster, member)).containsExactly(PARTITIONS.getFirst());
+
+      cluster.startNode(6);
+      try (WireClient client = connectToCoordinator(cluster)) {
+        TestCluster.waitUntil(() -> Requests.sendHeartbeat(client, "billing", member) == Errors.REBALANCE_IN_PROGRESS);
+      }
+      assertThat(syncGroup(cluster, joinGroup(cluster, member.memberId()))).isEqualTo(PARTITIONS);
+    }
+  }
+
+  private static void moveLog(TestCluster cluster, String name, List<Integer> voters) {
+    cluster.getClient().getClusterAdmin().moveLog(name, voters);
+    TestCluster.waitUntil(() -> cluster.getClient().getClusterAdmin().locateLog(name).replicas().stream()
+        .map(NodeInfo::nodeId).sorted().toList().equals(voters));
+  }
+
+  private static WireClient connectToCoordinator(TestCluster cluster) {
+    return cluster.connectTo(cluster.findCoordinator());
+  }
+
+  private static JoinGroupResponseData joinGroup(TestCluster cluster, String memberId) {
+    return TestCluster.repeatUntil(() -> {
+      try (WireClient client = connectToCoordinator(cluster)) {
+        return client.<JoinGroupResponseData>call(Requests.createJoin("billing", memberId, "orders"));
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }, response -> response.errorCode() == 0);
+  }
+
+  /** Assigns all partitions to the only member, and returns those that it gets. */
+  private static List<TopicPartition> syncGroup(TestCluster cluster, JoinGroupResponseData member) throws IOException {
+    SyncGroupRequestData request = Requests.createSync("billing", member);
+    request.assignments().getFirst().setAssignment(
+        Utils.toArray(ConsumerProtocol.serializeAssignment(new ConsumerPartitionAssignor.Assignment(PARTITIONS))));
+    try (WireClient client = connectToCoordinator(cluster)) {
+      return ConsumerProtocol
+          .deserializeAssignment(ByteBuffer.wrap(client.<SyncGroupResponseData>call(request).assignment()))
+          .partitions();
+    }
+  }
+}
