@@ -1,0 +1,15 @@
+# One shard or partition stopped all others
+
+**Found by** an independent model-run test of shards, partitions and filters. The sharded holder of a full log could not start. A partition without a
+majority stopped instances and Kafka groups on all partitions. An instance without shards used a whole processor, and a proxy could not open a log
+without the metadata log.
+
+**Cause.** An instance opened all shards before it read one, and a Kafka member joined only with all. A reader of no partitions counted as finished.
+The proxy asked for a confirmed list of logs.
+
+**Fix.** `PartitionShards` opens each partition in the background, and repeats refused openings, as
+`DeferredPartitions` does for `openPartitionedConsumer`. The coordinator removes a partition without a
+majority from the assignments of the standard assignors, and rebalances when it returns; answering its offset request was rejected, because any
+offset but the committed one skips or repeats records. The proxy needs a confirmation only to deny a log.
+
+**Test.** `UnavailablePartitionIT`, `UnavailablePartitionTest`, and `ConsumerContractTest.holderOfAFullLogStarts`.

@@ -1,0 +1,14 @@
+# Two instances read one shard
+
+**Found by** an independent model-run test of shards, partitions and filters. After a change of leader, a key ended on an old record. A paused
+instance exited with a false `BELOW_FLOOR`.
+
+**Cause.** A new leader assigned free shards after 2 s of a lease of 6 s. A deposed leader still renewed leases, an instance reported the shards of
+an expired lease as held, and it opened shards without checking the lease again.
+
+**Fix.** A renewal passes a read barrier. For 6 s after its election, a leader assigns only shards that were reported to it. An instance checks its
+lease before each opening, batch and projected record, and answers `BELOW_FLOOR` by opening its shards again. The first attempt took the election
+time from the consensus clock, which stops while a log sleeps. The cost: after an election, the shards of a lost instance wait 6 s instead of 2 s, as
+do all after an outage above 6 s, and renewals keep a log awake.
+
+**Test.** `ShardTest.waitsForTheLeaseOfAnInstanceThatIsCutOffWithTheLeader`, `ShardCoordinatorTest`.
