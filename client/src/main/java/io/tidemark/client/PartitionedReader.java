@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.transport.MemoryQuota;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public final class PartitionedReader implements AutoCloseable {
   private final ReadyPartitions readyPartitions = new ReadyPartitions();
   private final ReadMemory memory;
   private @Nullable LogReader lastReader;
+  private volatile boolean closed;
 
   private PartitionedReader(BlockingClient client, int partitionCount) {
     this.client = client;
@@ -133,8 +135,18 @@ public final class PartitionedReader implements AutoCloseable {
   /** Ends all subscriptions and invalidates the last batch. A waiting {@link #poll} fails with the code CLOSED. */
   @Override
   public void close() {
-    readyPartitions.close();
+    closed = true;
+    readyPartitions.fail(TidemarkException.of(ErrorCode.CLOSED, "the reader is closed"));
     readers.values().forEach(LogReader::close);
+  }
+
+  boolean isClosed() {
+    return closed;
+  }
+
+  /** Makes each later {@link #poll} throw {@code failure}. */
+  void fail(TidemarkException failure) {
+    readyPartitions.fail(failure);
   }
 
   ReadMemory getMemory() {
@@ -157,6 +169,9 @@ public final class PartitionedReader implements AutoCloseable {
 
   void addReader(int partition, LogReader reader) {
     readers.put(partition, reader);
+    if (closed) {
+      reader.close();
+    }
     if (!reader.isAtEnd()) {
       unfinishedPartitions.add(partition);
     }

@@ -1,14 +1,14 @@
 package io.tidemark.client;
 
-import io.tidemark.protocol.ErrorCode;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The partitions that may have records or a failure, in the order in which they are polled. Thread-safe. */
 final class ReadyPartitions {
   private final Set<Integer> partitions = new LinkedHashSet<>();
-  private boolean closed;
+  private @Nullable TidemarkException failure;
 
   synchronized void markReady(int partition) {
     if (partitions.add(partition)) {
@@ -20,7 +20,7 @@ final class ReadyPartitions {
   synchronized int takePartition(long timeoutNanos) {
     long startNanos = System.nanoTime();
     try {
-      while (!closed && partitions.isEmpty()) {
+      while (failure == null && partitions.isEmpty()) {
         long remainingNanos = timeoutNanos - (System.nanoTime() - startNanos);
         if (remainingNanos <= 0) {
           return -1;
@@ -30,17 +30,17 @@ final class ReadyPartitions {
     } catch (InterruptedException e) {
       throw BlockingClient.restoreInterrupt(e);
     }
-    if (closed) {
-      throw TidemarkException.of(ErrorCode.CLOSED, "the reader is closed");
+    if (failure != null) {
+      throw BlockingClient.recreateOnThisThread(failure);
     }
     int partition = partitions.iterator().next();
     partitions.remove(partition);
     return partition;
   }
 
-  /** Makes {@link #takePartition} fail with the code CLOSED. */
-  synchronized void close() {
-    closed = true;
+  /** Makes {@link #takePartition} throw {@code exception}, unless it has an earlier failure. */
+  synchronized void fail(TidemarkException exception) {
+    failure = failure == null ? exception : failure;
     notifyAll();
   }
 }

@@ -25,6 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -157,12 +158,27 @@ public final class TidemarkClient implements AutoCloseable {
     });
   }
 
-  /** Like {@link #openConsumer(String, ReadOptions)}, for one instance that takes over all partitions of a log. */
+  /**
+   * Like {@link #openConsumer(String, ReadOptions)}, for one instance that takes over all partitions of a log. If it
+   * follows the log and some partitions open, it takes over each that has no majority or is full as soon as it can.
+   */
   public PartitionedReader openPartitionedConsumer(String logName, ReadOptions options) {
-    return PartitionedReader.open(client, logName, (reader, location) -> reader.addConsumer(
-        Partitions.findIndex(location.name()).orElse(0), resumeConsumer(location,
-            options.openConsumer(client, location), options,
-            reader.getMemory())));
+    var deferred = new DeferredPartitions(client);
+    BiConsumer<PartitionedReader, Response.LogLocation> openPartition = (reader, location) -> {
+      LogConsumer consumer =
+          resumeConsumer(location, options.openConsumer(client, location), options, reader.getMemory());
+      reader.addConsumer(Partitions.findIndex(location.name()).orElse(0), consumer);
+      deferred.recordOpening(location, consumer.getInfo());
+    };
+    PartitionedReader opened = PartitionedReader.open(client, logName, (reader, location) -> {
+      if (options.createSpec(location, 0, client.timeout).follow()) {
+        deferred.openOrDefer(location, partition -> openPartition.accept(reader, partition));
+      } else {
+        openPartition.accept(reader, location);
+      }
+    });
+    deferred.startRetries(opened, partition -> openPartition.accept(opened, partition));
+    return opened;
   }
 
   /** Joins the instances that share the key shards of a registered consumer, or the partitions of its log. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ConsumerEvictedException;
+import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.examples.ConsumerVariant.Delivery;
 import io.tidemark.examples.ConsumerVariant.ReaderType;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -116,6 +118,28 @@ class ConsumerContractTest {
           () -> cluster.readValues(variant.listPartitionNames().get(0), ReadOptions.fromCheckpoint(CONSUMER_NAME)))
           .isInstanceOf(ConsumerEvictedException.class);
     });
+  }
+
+  @Test
+  void holderOfAFullLogStarts() throws Exception {
+    createVariants(shape -> shape.partitionCount() == 0 && shape.shardCount() == 2 && !shape.isFiltered());
+    String value = "x".repeat(10_000);
+    for (ConsumerVariant variant : variants) {
+      // Shard 1 is far ahead, so opening it frees no space.
+      variant.appendRecords(MATCHING_PREFIX, value, 200);
+      long offset = cluster.admin.getOffsets(variant.logName).endOffset();
+      cluster.client.getSnapshots().publishSnapshot(variant.logName, offset, "sums.1-of-2", new byte[1]);
+      cluster.admin.checkpointConsumer(variant.logName, CONSUMER_NAME + ":1", offset);
+      assertThatThrownBy(() -> variant.appendRecords(MATCHING_PREFIX, value, 400))
+          .hasMessageContaining("refuses appends");
+      assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(index -> cluster.admin.registerConsumer(variant.logName,
+          new ConsumerRegistration("filler-" + index, offset, true, "", "x".repeat(2000)))))
+          .hasMessageContaining("accepts only commands that can free space");
+      variant.startInstance();
+    }
+
+    waitUntil("the cut", variant -> variant.hasEnded() || cluster.admin.getOffsets(variant.logName).floorOffset() > 0);
+    assertThat(variants).allSatisfy(variant -> assertThat(variant.failureCodes).isEmpty());
   }
 
   @Test

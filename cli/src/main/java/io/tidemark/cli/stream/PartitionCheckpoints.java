@@ -3,6 +3,7 @@ package io.tidemark.cli.stream;
 import io.tidemark.client.PartitionTasks;
 import io.tidemark.client.PartitionedReader;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -31,12 +32,10 @@ final class PartitionCheckpoints {
   }
 
   void awaitCheckpoints() {
-    PartitionTasks.runAll(reader.listPartitions().size(), partition -> {
-      Checkpoint pending = pendingByPartition.get(partition);
-      if (pending != null) {
-        reader.checkpoint(partition, pending.offset());
-      }
-      return partition;
+    List<Map.Entry<Integer, Checkpoint>> pending = List.copyOf(pendingByPartition.entrySet());
+    PartitionTasks.runAll(pending.size(), index -> {
+      reader.checkpoint(pending.get(index).getKey(), pending.get(index).getValue().offset());
+      return index;
     });
   }
 }

@@ -1,0 +1,131 @@
+package io.tidemark.faulttests.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ClusterAdmin;
+import io.tidemark.client.ConsumerRegistration;
+import io.tidemark.client.LogReader;
+import io.tidemark.client.PartitionBatch;
+import io.tidemark.client.PartitionedReader;
+import io.tidemark.client.PositionToken;
+import io.tidemark.client.ReadOptions;
+import io.tidemark.client.ShardedConsumer;
+import io.tidemark.client.TidemarkAdmin;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.NodeInfo;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Of six nodes, 1 to 5 hold the metadata log and partition 0, and 2 to 6 hold partition 1. */
+@Tag("long")
+class UnavailablePartitionIT {
+  private static final List<Integer> FIRST_MAJORITY = List.of(1, 2, 3);
+  private static final List<Integer> SECOND_MAJORITY = List.of(4, 5, 6);
+
+  private static TestCluster cluster;
+  private static TidemarkClient client;
+  private static TidemarkClient shortTimeoutClient;
+  private static TidemarkAdmin admin;
+
+  private List<Integer> pausedIds = List.of();
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = new TestCluster("--nodes 6 --racks 6 --read-proxies 1 --footprint small --set rebalance-delay=off "
+        + "--base-port " + TestCluster.findBasePort());
+    client = cluster.getClient();
+    admin = client.getAdmin();
+    shortTimeoutClient = TidemarkClient.connect(cluster.getLocalCluster().getBootstrap(),
+        ClientOptions.builder().requestTimeout(Duration.ofSeconds(4)).build());
+    admin.createPartitionedLog("orders", 2, Map.of("max-bytes", "16MiB", "snapshot-policy", "position"));
+    moveLog("orders:0", List.of(1, 2, 3, 4, 5));
+    moveLog("orders:1", List.of(2, 3, 4, 5, 6));
+    List.of("orders:0", "orders:1").forEach(name -> client.openSession(name).append(null, new byte[1]).join());
+  }
+
+  @AfterAll
+  static void destroyCluster() throws IOException {
+    shortTimeoutClient.close();
+    cluster.close();
+  }
+
+  @AfterEach
+  void resumeNodes() throws IOException {
+    for (int nodeId : pausedIds) {
+      cluster.getLocalCluster().getNode(nodeId).resume();
+    }
+    pausedIds = List.of();
+  }
+
+  @Test
+  void instancesReadTheOtherPartitionsAndRemovalWithATokenCanBeRepeated() throws IOException {
+    List.of("indexer", "exporter", "retired")
+        .forEach(name -> admin.registerConsumer("orders", ConsumerRegistration.fromFloor(name)));
+    PositionToken token = admin.getPositionToken("orders", "retired");
+    pauseNodes(SECOND_MAJORITY);
+
+    try (ShardedConsumer consumer = client.joinConsumer("orders", "indexer");
+        PartitionedReader reader =
+            shortTimeoutClient.openPartitionedConsumer("orders", ReadOptions.fromCheckpoint("exporter").follow(true))) {
+      assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(0);
+      assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
+      assertThat(consumer.getPartition()).isZero();
+      assertThatThrownBy(() -> shortTimeoutClient.getAdmin(token).unregisterConsumer("orders", "retired"))
+          .isInstanceOf(TidemarkException.class);
+      resumeNodes();
+      waitUntil(() -> !consumer.poll(Duration.ofSeconds(1)).isEmpty() && consumer.getPartition() == 1);
+      assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(1);
+    }
+
+    client.getAdmin(token).unregisterConsumer("orders", "retired");
+    assertThat(admin.listConsumers("orders:1")).extracting(ConsumerInfo::name).doesNotContain("retired");
+  }
+
+  @Test
+  void proxyNeedsNoMetadataLogButAnEvictionNeedsPartitionZero() throws IOException {
+    admin.registerConsumer("orders", ConsumerRegistration.fromFloor("billing"));
+    String proxy = cluster.getLocalCluster().getProxies().getFirst().loadConfig().address().toString();
+    pauseNodes(FIRST_MAJORITY);
+
+    try (LogReader reader = client.openReader("orders:1", ReadOptions.fromFloor().proxy(proxy))) {
+      assertThat(reader.poll(TestCluster.TIMEOUT)).hasSize(1);
+    }
+    // The consumer's declaration would arrive later, and hold the floor again.
+    assertThatThrownBy(() -> shortTimeoutClient.getAdmin().evictConsumer("orders:1", "billing", "test"))
+        .isInstanceOf(TidemarkException.class);
+  }
+
+  private void pauseNodes(List<Integer> nodeIds) throws IOException {
+    pausedIds = nodeIds;
+    for (int nodeId : nodeIds) {
+      cluster.getLocalCluster().getNode(nodeId).pause();
+    }
+  }
+
+  private static void moveLog(String name, List<Integer> voters) {
+    ClusterAdmin clusterAdmin = client.getClusterAdmin();
+    clusterAdmin.moveLog(name, voters);
+    waitUntil(() -> clusterAdmin.locateLog(name).replicas().stream().map(NodeInfo::nodeId).sorted().toList()
+        .equals(voters));
+  }
+
+  /** Each evaluation of {@code condition} is a blocking request. */
+  private static void waitUntil(BooleanSupplier condition) {
+    long startNanos = System.nanoTime();
+    while (!condition.getAsBoolean()) {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TestCluster.TIMEOUT);
+    }
+  }
+}
