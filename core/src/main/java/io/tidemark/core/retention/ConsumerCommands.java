@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
   /** Evicted consumers count too, because they stay listed. */
   static final int MAX_CONSUMER_COUNT = 4096;
-  private static final int MAX_UNREGISTERED_NAMES = 1024;
+  static final int MAX_UNREGISTERED_NAMES = 1024;
 
   Response registerConsumer(ConsumerCommand.RegisterConsumer command) {
     String name = validateConsumerName(data, command.name());

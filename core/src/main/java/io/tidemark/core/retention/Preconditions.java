@@ -29,21 +29,30 @@ public final class Preconditions {
    *
    * @param rewindEndOffsets by consumer, the end of the log at its last rewind, until its checkpoint has reached that.
    *        Only below it can a reader from before the rewind skip records
+   * @param mayHaveForgottenNames whether the list of unregistered names has been full, in format 4
+   * @param registrationEndOffsets like {@code rewindEndOffsets}, for the registrations since then, any of which may
+   *        have reused a name
    */
-  public record Image(long settingsEpoch, Map<String, Long> rewindEndOffsets) {
-    public static final Image EMPTY = new Image(0, Map.of());
+  public record Image(long settingsEpoch, Map<String, Long> rewindEndOffsets, boolean mayHaveForgottenNames,
+      Map<String, Long> registrationEndOffsets) {
+    public static final Image EMPTY = new Image(0, Map.of(), false, Map.of());
   }
 
   private final Map<String, Long> rewindEndOffsets;
+  private final Map<String, Long> registrationEndOffsets;
   private long settingsEpoch;
+  private boolean mayHaveForgottenNames;
 
   public Preconditions(Image image) {
     settingsEpoch = image.settingsEpoch();
     rewindEndOffsets = new TreeMap<>(image.rewindEndOffsets());
+    mayHaveForgottenNames = image.mayHaveForgottenNames();
+    registrationEndOffsets = new TreeMap<>(image.registrationEndOffsets());
   }
 
   public Image createImage() {
-    return new Image(settingsEpoch, new TreeMap<>(rewindEndOffsets));
+    return new Image(settingsEpoch, new TreeMap<>(rewindEndOffsets), mayHaveForgottenNames,
+        new TreeMap<>(registrationEndOffsets));
   }
 
   public long getSettingsEpoch() {
@@ -140,12 +149,15 @@ public final class Preconditions {
         return failure.get();
       }
     }
+    mayHaveForgottenNames |= data.formatVersion >= FormatVersion.V4
+        && data.unregisteredNames.size() >= ConsumerCommands.MAX_UNREGISTERED_NAMES;
     Response response = retention.applyCommand(entry, request.actor(), command);
     if (!(response instanceof Failure)) {
       if (command instanceof PolicyCommand.UpdateSettings) {
         settingsEpoch = data.computeEpoch(entry).getValue();
       }
       updateRewind(command, previous, data.consumers.get(name));
+      updateRegistration(name, previous, data.consumers.get(name), entry.firstOffset());
     }
     return response;
   }
@@ -194,7 +206,8 @@ public final class Preconditions {
     return checkpoint.epoch() == ConsumerCommand.Checkpoint.ANY_EPOCH && checkpoint.readEpoch() == 0
         && checkpoint.kafkaCommit().isEmpty()
         && consumer.isRegistered() && checkpoint.offset() > consumer.getCheckpointOffset()
-        && (awaitsReader || rewindEndOffsets.containsKey(consumer.name()));
+        && (awaitsReader || rewindEndOffsets.containsKey(consumer.name())
+            || registrationEndOffsets.containsKey(consumer.name()));
   }
 
   private static Optional<Failure> checkEpoch(RetentionData data, ConsumerRecord consumer, LogRequest.Control request) {
@@ -225,6 +238,17 @@ public final class Preconditions {
     }
     if (current.getCheckpointOffset() >= rewindEndOffsets.getOrDefault(name, 0L)) {
       rewindEndOffsets.remove(name);
+    }
+  }
+
+  /** Kafka's checks use only the rewinds, since its groups have no token by which a new name could prove itself. */
+  private void updateRegistration(String name, @Nullable ConsumerRecord previous, @Nullable ConsumerRecord current,
+      long endOffset) {
+    if (mayHaveForgottenNames && previous == null && current != null) {
+      registrationEndOffsets.put(name, endOffset);
+    }
+    if (current == null || current.getCheckpointOffset() >= registrationEndOffsets.getOrDefault(name, 0L)) {
+      registrationEndOffsets.remove(name);
     }
   }
 

@@ -17,6 +17,8 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Precondition;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PreconditionsTest {
   private static final Codec<Preconditions.Image> IMAGE_CODEC = Codec.of(Preconditions.Image.class);
@@ -48,6 +50,26 @@ class PreconditionsTest {
     applyCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
 
     assertFenced(moveCheckpoint(100, 0));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V3, FormatVersion.V4})
+  void newRegistrationOfForgottenNameCountsAsRewindInFormat4(int formatVersion) {
+    startLog(formatVersion);
+    applyCommand(new ConsumerCommand.UnregisterConsumer("audit"));
+    for (int index = 0; index < ConsumerCommands.MAX_UNREGISTERED_NAMES; index++) {
+      applyCommand(new ConsumerCommand.RegisterConsumer("other" + index, 0, false, "", ""));
+      applyCommand(new ConsumerCommand.UnregisterConsumer("other" + index));
+    }
+    applyCommand(new ConsumerCommand.RegisterConsumer("other0", 0, false, "", ""));
+    applyCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+
+    if (formatVersion == FormatVersion.V4) {
+      assertFenced(moveCheckpoint(100, 0));
+      assertThat(moveCheckpoint(100, getReadEpoch())).isEqualTo(Response.DONE);
+      log.appendUnplanned(1);
+    }
+    assertThat(moveCheckpoint(formatVersion == FormatVersion.V4 ? 101 : 100, 0)).isEqualTo(Response.DONE);
   }
 
   @Test
