@@ -133,6 +133,12 @@ public final class Cluster {
         .isPresent();
   }
 
+  /** Returns the term of the leader that the local replica of the metadata log knows, or 0. */
+  public long getMetadataTerm() {
+    return node.getReplica(LogDescriptor.METADATA_LOG_ID).map(LogReplica::getKnownLeader)
+        .filter(leader -> leader.leaderId() != 0).map(StatusResponse.KnownLeader::term).orElse(0L);
+  }
+
   public boolean holdsMetadataReplica() {
     return holdsReplica(LogDescriptor.METADATA_LOG_ID);
   }

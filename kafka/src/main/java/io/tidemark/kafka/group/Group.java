@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The membership of one group under Kafka's classic rebalance protocol. It is not replicated: after a failover the
- * members are unknown, so they join again and resume at the checkpoint. Used on the coordinator's loop.
+ * members are {@link Predecessors}, which join again and resume at the checkpoint. Used on the coordinator's loop.
  */
 final class Group {
   private static final int MAX_MEMBER_COUNT = 1024;
+  /** That of the clients, for a group without members. */
+  private static final int DEFAULT_REBALANCE_TIMEOUT_MILLIS = 300_000;
   /** The id with which a client repeats a first JoinGroup that was answered with MEMBER_ID_REQUIRED. */
   static final String PROVISIONAL_MEMBER_ID = "provisional";
 
@@ -49,6 +51,7 @@ final class Group {
 
   /** By log id. */
   final LeaseTable leases = new LeaseTable();
+  final Predecessors predecessors = new Predecessors();
   /** The JoinGroup requests that wait for their leases; they keep an empty group alive. */
   final List<Subscriber> openJoins = new ArrayList<>();
   /** Tells a JoinGroup request whether the leases for which it waited were dropped meanwhile. */
@@ -73,7 +76,7 @@ final class Group {
   }
 
   boolean isUnused() {
-    return members.isEmpty() && openJoins.isEmpty();
+    return members.isEmpty() && openJoins.isEmpty() && predecessors.isEmpty();
   }
 
   boolean hasMember(String memberId) {
@@ -195,18 +198,27 @@ final class Group {
   void resetGroup(KafkaError error) {
     leases.clear();
     resetCount++;
+    if (error == KafkaError.NOT_COORDINATOR) {
+      predecessors.clear();
+    } else {
+      members.values().forEach(member -> predecessors.addMember(member, eventLoop.getNanoTime()));
+    }
     removeMembers(_ -> true, error);
   }
 
   /** Removes members that are silent, or that hold up a rebalance beyond its timeout. */
   void expireMembers() {
     long now = eventLoop.getNanoTime();
-    long timeoutMillis = members.values().stream().mapToLong(member -> member.request.rebalanceTimeoutMillis()).max()
-        .orElse(0);
-    boolean isOverdue = now - phaseStartNanos > TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    boolean isOverdue = now - phaseStartNanos > getRebalanceTimeoutNanos();
     removeMembers(member -> member.isExpired(now) || isOverdue && (state == State.JOINING
         ? !member.isJoining()
         : state == State.SYNCING && member == members.firstEntry().getValue()), KafkaError.UNKNOWN_MEMBER_ID);
+    startGenerationIfReady();
+  }
+
+  private long getRebalanceTimeoutNanos() {
+    return TimeUnit.MILLISECONDS.toNanos(members.values().stream()
+        .mapToInt(member -> member.request.rebalanceTimeoutMillis()).max().orElse(DEFAULT_REBALANCE_TIMEOUT_MILLIS));
   }
 
   void removeMembers(Predicate<Member> condition, KafkaError error) {
@@ -248,7 +260,7 @@ final class Group {
         : KafkaError.UNKNOWN_MEMBER_ID;
   }
 
-  private static boolean isAssignedId(String memberId) {
+  static boolean isAssignedId(String memberId) {
     return !memberId.isEmpty() && !memberId.equals(PROVISIONAL_MEMBER_ID);
   }
 
@@ -273,14 +285,20 @@ final class Group {
       enterState(State.JOINING);
       members.values().forEach(member -> member.completeSync(KafkaError.REBALANCE_IN_PROGRESS));
     }
-    if (members.values().stream().allMatch(Member::isJoining)) {
+    startGenerationIfReady();
+  }
+
+  private void startGenerationIfReady() {
+    if (!predecessors.delaysGeneration(eventLoop.getNanoTime(), getRebalanceTimeoutNanos()) && state == State.JOINING
+        && members.values().stream().allMatch(Member::isJoining)) {
       startGeneration();
     }
   }
 
   private void startGeneration() {
     enterState(State.SYNCING);
-    generation++;
+    generation = Generations.computeNext(Math.max(generation, predecessors.getFoundGeneration()), members.size(),
+        eventLoop.getTimeMillis());
     Member leader = members.firstEntry().getValue();
     protocol = findCommonProtocol(leader.request, members.values().stream().map(member -> member.request).toList())
         .orElseThrow();

@@ -51,8 +51,8 @@ public final class GroupCoordinator {
   private final EventLoop eventLoop;
   private final GroupTable groups;
   private final LostMembers lostMembers;
+  private final Takeover takeover;
   private long retainedBytes;
-  private boolean tickScheduled;
 
   public GroupCoordinator(Cluster cluster, Refusals refusals) {
     this.cluster = cluster;
@@ -60,6 +60,8 @@ public final class GroupCoordinator {
     eventLoop = cluster.getEventLoop();
     lostMembers = new LostMembers(eventLoop::getNanoTime);
     groups = new GroupTable(eventLoop, lostMembers);
+    takeover = new Takeover(cluster, groups, lostMembers);
+    eventLoop.execute(this::onTick);
   }
 
   /** Returns why {@code groupId} cannot name a consumer, or null. */
@@ -85,6 +87,8 @@ public final class GroupCoordinator {
     }
     var subscriber = new Group.Subscriber(caller, request.topics());
     return callGroup(subscriber, request.groupId(), request.memberId(), onError, group -> {
+      takeover.recordRequest(request.groupId(), group, caller, request.memberId(), -1);
+      group.predecessors.removeClient(request.memberId(), caller, eventLoop.getNanoTime());
       KafkaError error =
           reserveBytes(request.estimateBytes()) ? group.checkJoin(request) : KafkaError.GROUP_MAX_SIZE_REACHED;
       // Members that read no log may lack the rights that this request's leases will require of them.
@@ -92,7 +96,6 @@ public final class GroupCoordinator {
         return CompletableFuture.completedFuture(onError.apply(error));
       }
       groups.addGroup(request.groupId(), group);
-      scheduleTick();
       group.openJoins.add(subscriber);
       int resetCount = group.resetCount;
       return Futures.mapAll(request.topics(), topic -> openLease(caller, header, request, group, topic))
@@ -112,6 +115,9 @@ public final class GroupCoordinator {
               return CompletableFuture.completedFuture(onError.apply(KafkaError.COORDINATOR_LOAD_IN_PROGRESS));
             }
             removeUnauthorizedMembers(request.groupId(), group);
+            takeover.prepareJoin(group, request);
+            // A reset may have removed this client while it waited for its leases.
+            group.predecessors.removeClient(request.memberId(), caller, eventLoop.getNanoTime());
             CompletableFuture<Member.Joined> joined = group.joinMember(request, caller);
             group.dropUnsubscribedLeases();
             return joined;
@@ -146,6 +152,7 @@ public final class GroupCoordinator {
   CompletableFuture<KafkaError> leaveGroup(Caller caller, MemberKey key) {
     return callMember(caller, key, Function.identity(), group -> {
       KafkaError error = group.removeMember(key.memberId(), key.instanceId());
+      group.predecessors.removeClient(key.memberId(), caller, eventLoop.getNanoTime());
       lostMembers.recordLeave(key.groupId(), caller);
       return CompletableFuture.completedFuture(error);
     });
@@ -196,6 +203,7 @@ public final class GroupCoordinator {
                     : CompletableFuture.completedFuture(finishCommit.apply(response)));
           }
           resetIfRecreated(group, location);
+          takeover.recordRequest(key.groupId(), group, caller, key.memberId(), key.generation());
           KafkaError error = group.checkCommit(key);
           if (error != KafkaError.NONE) {
             return CompletableFuture.completedFuture(error);
@@ -218,7 +226,11 @@ public final class GroupCoordinator {
               // Automatic commits hide the error, but clients report the refusal of the join that follows.
               group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
             }
-            return resetIfFenced(group, lease, response) ? KafkaError.UNKNOWN_MEMBER_ID : result;
+            if (!resetIfFenced(group, lease, response)) {
+              return result;
+            }
+            group.predecessors.recordNotification(key.memberId(), caller, eventLoop.getNanoTime());
+            return KafkaError.UNKNOWN_MEMBER_ID;
           }, eventLoop);
         }));
   }
@@ -246,7 +258,10 @@ public final class GroupCoordinator {
 
   private <T> CompletableFuture<T> callMember(Caller caller, MemberKey key, Function<KafkaError, T> onError,
       Function<Group, CompletableFuture<T>> operation) {
-    return callGroup(new Group.Subscriber(caller, List.of()), key.groupId(), key.memberId(), onError, operation);
+    return callGroup(new Group.Subscriber(caller, List.of()), key.groupId(), key.memberId(), onError, group -> {
+      takeover.recordRequest(key.groupId(), group, caller, key.memberId(), key.generation());
+      return operation.apply(group);
+    });
   }
 
   private <T> CompletableFuture<T> callGroup(Group.Subscriber client, String groupId, String memberId,
@@ -375,6 +390,7 @@ public final class GroupCoordinator {
   }
 
   private static void removeUnauthorizedMembers(String groupId, Group group) {
+    group.predecessors.removeClients(caller -> !mayBeMember(caller, groupId, group));
     group.removeMembers(member -> !mayBeMember(member.caller, groupId, group), KafkaError.GROUP_AUTHORIZATION_FAILED);
   }
 
@@ -417,19 +433,15 @@ public final class GroupCoordinator {
       return false;
     }
     retainedBytes += byteCount;
-    scheduleTick();
     return true;
   }
 
-  private void scheduleTick() {
-    if (!tickScheduled) {
-      tickScheduled = true;
-      eventLoop.schedule(TICK_NANOS, this::onTick);
-    }
-  }
-
   private void onTick() {
-    tickScheduled = false;
+    eventLoop.schedule(TICK_NANOS, this::onTick);
+    takeover.checkLeader();
+    if (groups.getGroupIds().isEmpty() && lostMembers.isEmpty() && retainedBytes == 0) {
+      return;
+    }
     boolean isCoordinator = cluster.isCoordinator();
     groups.getGroupIds().forEach(groupId -> groups.listGroups(groupId).forEach(group -> {
       if (isCoordinator) {
@@ -446,8 +458,5 @@ public final class GroupCoordinator {
       lostMembers.clear();
     }
     retainedBytes = groups.estimateBytes();
-    if (!groups.getGroupIds().isEmpty() || !lostMembers.isEmpty()) {
-      scheduleTick();
-    }
   }
 }

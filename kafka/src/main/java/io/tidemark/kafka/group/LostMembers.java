@@ -55,6 +55,11 @@ final class LostMembers {
     return clientsByGroupId.isEmpty();
   }
 
+  /** Returns whether this coordinator has registered the group, or has had a member of it. */
+  boolean containsGroup(String groupId) {
+    return clientsByGroupId.containsKey(groupId);
+  }
+
   /** Records that a group is being registered, so that no earlier coordinator has had members of it. */
   void addNewGroup(String groupId) {
     if (!clientsByGroupId.containsKey(groupId)) {

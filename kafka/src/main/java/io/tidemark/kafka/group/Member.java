@@ -77,9 +77,13 @@ final class Member {
     return pendingJoin != null;
   }
 
+  boolean isWaiting() {
+    return pendingJoin != null || pendingSync != null;
+  }
+
   /** A member that waits for an answer cannot send heartbeats. */
   boolean isExpired(long nowNanos) {
-    if (pendingJoin != null || pendingSync != null) {
+    if (isWaiting()) {
       lastContactNanos = nowNanos;
     }
     return nowNanos - lastContactNanos > TimeUnit.MILLISECONDS.toNanos(request.sessionTimeoutMillis());

@@ -1,0 +1,57 @@
+package io.tidemark.kafka.group;
+
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.Cluster;
+import io.tidemark.server.security.Permission;
+
+/** Finds the members that each group had under the previous coordinator. Used on the coordinator's loop. */
+final class Takeover {
+  private final Cluster cluster;
+  private final GroupTable groups;
+  private final LostMembers lostMembers;
+  private long term;
+  private long startNanos;
+
+  Takeover(Cluster cluster, GroupTable groups, LostMembers lostMembers) {
+    this.cluster = cluster;
+    this.groups = groups;
+    this.lostMembers = lostMembers;
+  }
+
+  /** Notices a change of the metadata log's leader. Call it periodically. */
+  void checkLeader() {
+    long currentTerm = cluster.getMetadataTerm();
+    if (currentTerm > term) {
+      term = currentTerm;
+      startNanos = cluster.getEventLoop().getNanoTime();
+    }
+  }
+
+  /** Call it for each request that names a member. {@code generation} is negative if the request has none. */
+  void recordRequest(String groupId, Group group, Caller caller, String memberId, int generation) {
+    if (!Group.isAssignedId(memberId) || group.hasMember(memberId)) {
+      return;
+    }
+    long nowNanos = cluster.getEventLoop().getNanoTime();
+    if ((!lostMembers.containsGroup(groupId) || group.predecessors.isDiscovering())
+        && caller.hasPermission(new Permission.AnyCheckpoint(groupId))) {
+      groups.addGroup(groupId, group);
+      group.predecessors.addFoundMember(memberId, generation, caller, nowNanos);
+    }
+    group.predecessors.recordNotification(memberId, caller, nowNanos);
+  }
+
+  /** Call it before a member joins. */
+  void prepareJoin(Group group, JoinRequest request) {
+    checkLeader();
+    if (!lostMembers.containsGroup(request.groupId())
+        && (!group.predecessors.isEmpty() || term > 1 && mayHaveHadMembers(group, request))) {
+      group.predecessors.startDiscovery(request, startNanos, cluster.getEventLoop().getNanoTime());
+    }
+  }
+
+  private static boolean mayHaveHadMembers(Group group, JoinRequest request) {
+    return !request.protocolType().equals(JoinRequest.CONSUMER_PROTOCOL)
+        || group.listLogNames().flatMap(group.leases::streamLeases).anyMatch(ConsumerLease::hasReplacedHolder);
+  }
+}
