@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** The verified slices that a process has read most recently, and the limit on its reads in progress. Thread-safe. */
 public final class SliceCache {
@@ -24,7 +25,7 @@ public final class SliceCache {
   }
 
   private final long capacityBytes;
-  private final AsyncSemaphore loads;
+  private final Function<String, AsyncSemaphore> loadLimits;
   private final Map<Key, CompletableFuture<byte[]>> entries = new LinkedHashMap<>(16, 0.75f, true);
 
   /** The entries that were read ahead and not used yet. */
@@ -35,7 +36,14 @@ public final class SliceCache {
   /** Reads in progress take up to half of {@code capacityBytes} more. */
   public SliceCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
-    loads = new AsyncSemaphore(capacityBytes / 2);
+    AsyncSemaphore limit = new AsyncSemaphore(capacityBytes / 2);
+    loadLimits = _ -> limit;
+  }
+
+  /** {@code loadLimits} returns, by a store's URI, the limit on the bytes of its reads in progress. */
+  public SliceCache(long capacityBytes, Function<String, AsyncSemaphore> loadLimits) {
+    this.capacityBytes = capacityBytes;
+    this.loadLimits = loadLimits;
   }
 
   /** Reads and verifies a slice without the cache. */
@@ -77,14 +85,15 @@ public final class SliceCache {
       }
       addEntry(key, result, isPrefetch);
     }
-    loads.runTask(key.getWeight(), () -> loadSlice(store, slice)).whenComplete((bytes, error) -> {
-      if (error == null) {
-        result.complete(bytes);
-      } else {
-        removeEntry(key, result);
-        result.completeExceptionally(error);
-      }
-    });
+    loadLimits.apply(store.getUri()).runTask(key.getWeight(), () -> loadSlice(store, slice))
+        .whenComplete((bytes, error) -> {
+          if (error == null) {
+            result.complete(bytes);
+          } else {
+            removeEntry(key, result);
+            result.completeExceptionally(error);
+          }
+        });
     return result;
   }
 

@@ -16,7 +16,6 @@ import java.util.Objects;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /** Objects as files below a directory, which all nodes must share. */
@@ -28,9 +27,13 @@ final class DirectoryObjectStore extends PooledObjectStore {
 
   private final Path root;
 
-  DirectoryObjectStore(String uri, Executor executor) {
-    super(uri, executor);
+  /** Shared by the stores of one root. No thread uses a directory before its creator has flushed the parent. */
+  private final Object directoryLock;
+
+  DirectoryObjectStore(String uri, CallPool pool) {
+    super(uri, pool);
     root = Path.of(URI.create(uri));
+    directoryLock = pool;
   }
 
   @Override
@@ -39,7 +42,9 @@ final class DirectoryObjectStore extends PooledObjectStore {
       Path file = root.resolve(key);
       Path directory = Objects.requireNonNull(file.getParent());
       // A renamed or unmounted root must stay absent, so that it can return. Only a marker creates it.
-      createDirectories(directory, key.startsWith(MARKER_DIRECTORY + "/") ? root.getRoot() : root);
+      synchronized (directoryLock) {
+        createDirectories(directory, key.startsWith(MARKER_DIRECTORY + "/") ? root.getRoot() : root);
+      }
       Path temporary = directory.resolve(TEMPORARY_PREFIX + UUID.randomUUID());
       try {
         writeFile(temporary, parts);
@@ -111,8 +116,8 @@ final class DirectoryObjectStore extends PooledObjectStore {
     }
   }
 
-  /** Creates the missing directories below {@code base}. None is used before its creator has flushed the parent. */
-  private static synchronized void createDirectories(Path directory, Path base) throws IOException {
+  /** Creates the missing directories below {@code base}. */
+  private static void createDirectories(Path directory, Path base) throws IOException {
     Path parent = directory.getParent();
     if (parent != null && !directory.equals(base) && !Files.isDirectory(directory)) {
       createDirectories(parent, base);

@@ -1,9 +1,10 @@
 package io.tidemark.archive.store;
 
+import io.tidemark.protocol.Units;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-/** A store whose blocking calls run on an executor. */
+import java.util.concurrent.TimeoutException;
+/** A store whose blocking calls run on a pool of threads. */
 abstract class PooledObjectStore implements ObjectStore {
   /** A blocking call. */
   interface Call<T> {
@@ -16,11 +17,11 @@ abstract class PooledObjectStore implements ObjectStore {
   }
 
   private final String uri;
-  private final Executor executor;
+  private final CallPool pool;
 
-  PooledObjectStore(String uri, Executor executor) {
+  PooledObjectStore(String uri, CallPool pool) {
     this.uri = uri;
-    this.executor = executor;
+    this.pool = pool;
   }
 
   @Override
@@ -31,7 +32,7 @@ abstract class PooledObjectStore implements ObjectStore {
   abstract ArchiveException translateFailure(String key, Exception cause);
 
   final <T> CompletableFuture<T> submitCall(String key, Call<T> call) {
-    return CompletableFuture.supplyAsync(() -> {
+    return pool.submitCall(() -> {
       // Keys are also read from the store, and must not lead out of it.
       if (key.startsWith("/") || ("/" + key + "/").contains("/../")) {
         throw new ArchiveException(ArchiveException.Kind.DAMAGED, uri, key, "its key leaves the archive");
@@ -41,7 +42,11 @@ abstract class PooledObjectStore implements ObjectStore {
       } catch (IOException | RuntimeException e) {
         throw translateFailure(key, e);
       }
-    }, executor);
+    }).exceptionallyCompose(error -> CompletableFuture.failedFuture(
+        ArchiveException.unwrapCause(error) instanceof TimeoutException
+            ? new ArchiveException(ArchiveException.Kind.UNAVAILABLE, uri, key,
+                "the store has not answered within " + Units.formatDuration(pool.getTimeout()))
+            : error));
   }
 
   final CompletableFuture<Void> submitWrite(String key, Write write) {

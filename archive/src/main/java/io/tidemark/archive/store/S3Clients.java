@@ -9,6 +9,9 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
+import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
+import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 
@@ -48,7 +51,10 @@ final class S3Clients implements AutoCloseable {
         .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
         .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     if (!options.endpoint().isEmpty()) {
-      builder.endpointOverride(URI.create(options.endpoint())).forcePathStyle(true).region(Region.US_EAST_1);
+      builder.endpointOverride(URI.create(options.endpoint())).forcePathStyle(true)
+          // The default chain would end at the metadata service of EC2, which a compatible store does not imply.
+          .region(new AwsRegionProviderChain(new SystemSettingsRegionProvider(), new AwsProfileRegionProvider(),
+              () -> Region.US_EAST_1).getRegion());
     }
     if (!options.region().isEmpty()) {
       builder.region(Region.of(options.region()));

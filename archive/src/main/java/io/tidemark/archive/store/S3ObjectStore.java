@@ -10,7 +10,6 @@ import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import software.amazon.awssdk.core.sync.RequestBody;
@@ -29,8 +28,8 @@ final class S3ObjectStore extends PooledObjectStore {
   private final String bucket;
   private final String prefix;
 
-  S3ObjectStore(String uri, Executor executor, Supplier<S3Client> client) {
-    super(uri, executor);
+  S3ObjectStore(String uri, CallPool pool, Supplier<S3Client> client) {
+    super(uri, pool);
     this.client = client;
     bucket = URI.create(uri).getAuthority();
     prefix = (URI.create(uri).getPath() + "/").substring(1);

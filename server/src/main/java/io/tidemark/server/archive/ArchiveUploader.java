@@ -76,7 +76,8 @@ final class ArchiveUploader {
         ended.complete(null);
         responder.respond(response);
       };
-      archive.resources().getUploadMemory().runTask(EntryObjectBuilder.OBJECT_BYTES, () -> {
+      String uri = replica.getState().getSettings().archiveUri();
+      archive.resources().getUploadMemory(uri).runTask(EntryObjectBuilder.OBJECT_BYTES, () -> {
         replica.context().guardedExecutor().execute(() -> {
           if (isCurrent(term, epoch)) {
             archive.runOnTree(tree -> upload.apply(tree.store()), finish, finish::accept);

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -116,15 +117,25 @@ final class StoreProbe {
     private void sendRequest(int nodeId, boolean creates, Consumer<Response> onResponse) {
       var request = new ReadStoreMarkers(replica.getLogId(), uri, requiredId, creates);
       NodeInfo follower = followersById.get(nodeId);
+      // The timeout grows, so that a store of any speed succeeds in the end.
+      Duration timeout = BASE_TIMEOUT.multipliedBy(Math.min(1 + failureCount / 2, MAX_TIMEOUT_FACTOR));
       if (follower != null) {
-        // The timeout grows, so that a store of any speed succeeds in the end.
-        replica.callPeer(follower, request, List.of(),
-            BASE_TIMEOUT.multipliedBy(Math.min(1 + failureCount / 2, MAX_TIMEOUT_FACTOR)),
-            (response, _) -> onResponse.accept(response));
-      } else if (needsInheritedObjects()) {
-        archive.runOnTree(ArchiveTree::checkStore, _ -> readMarkers(archive, request, onResponse), onResponse::accept);
+        replica.callPeer(follower, request, List.of(), timeout, (response, _) -> onResponse.accept(response));
+        return;
+      }
+      AtomicBoolean isAnswered = new AtomicBoolean();
+      Consumer<Response> onFirstResponse = response -> {
+        if (!isAnswered.getAndSet(true)) {
+          onResponse.accept(response);
+        }
+      };
+      replica.scheduleTask(timeout.toNanos(), () -> onFirstResponse.accept(
+          replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, uri + " has not answered in time")));
+      if (needsInheritedObjects()) {
+        archive.runOnTree(ArchiveTree::checkStore, _ -> readMarkers(archive, request, onFirstResponse),
+            onFirstResponse::accept);
       } else {
-        readMarkers(archive, request, onResponse);
+        readMarkers(archive, request, onFirstResponse);
       }
     }
 

@@ -4,6 +4,7 @@ import io.tidemark.archive.store.S3Options;
 import io.tidemark.protocol.ArchiveUris;
 import io.tidemark.protocol.Names;
 import java.net.URI;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.regex.Pattern;
@@ -38,6 +39,12 @@ public record ArchiveConfig(List<String> roots, S3Options s3) {
               + "which uses directory names such as " + Names.quote(segment) + "; choose another path, or add exactly "
               + "this URI to the node setting archive-roots on every node");
         });
+  }
+
+  /** Returns the outermost root that contains {@code uri}, or the empty string. */
+  public String findRoot(String uri) {
+    return roots.stream().filter(root -> ArchiveUris.isUnder(uri, root)).min(Comparator.comparingInt(String::length))
+        .orElse("");
   }
 
   /** Returns a copy that may be printed. */

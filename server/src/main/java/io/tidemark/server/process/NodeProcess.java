@@ -94,7 +94,8 @@ public final class NodeProcess implements AutoCloseable {
           logId -> MappedDurabilityMarkerStore.open(getWitnessDirectory(config), config.clusterId(), config.nodeId(),
               logId),
           createRandom(), onFatalError, _ -> {}, warmUp, NodeEnvironment.COMPUTE_POOL, maxFormatVersion,
-          readResourceLimits(), createMarkerStore(config), objectStores::openStore, pools::findAsyncWriter, _ -> {});
+          readResourceLimits(), createMarkerStore(config),
+          uri -> objectStores.openStore(uri, config.archive().findRoot(uri)), pools::findAsyncWriter, _ -> {});
       var process = new NodeProcess(config.nodeId(), Node.start(config, environment), network, pools, objectStores);
       pools.startPacedDeletion();
       process.node.startHistory();

@@ -7,6 +7,7 @@ import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.server.config.ArchiveConfig;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -26,7 +27,9 @@ public final class ArchiveResources {
   private final ArchiveConfig config;
   private final Function<String, ObjectStore> stores;
   private final SliceCache cache;
-  private final AsyncSemaphore uploadMemory;
+  private final long rootShareBytes;
+  private final Map<String, AsyncSemaphore> uploadLimitsByRoot = new ConcurrentHashMap<>();
+  private final Map<String, AsyncSemaphore> readLimitsByRoot = new ConcurrentHashMap<>();
   private final Map<Long, KnownStore> knownStoresByLogId = new ConcurrentSkipListMap<>();
   private volatile LongSupplier hostIdSource = () -> 0;
   private volatile GrantSource grantSource =
@@ -36,8 +39,10 @@ public final class ArchiveResources {
     this.config = config;
     stores = environment.objectStores();
     long shareBytes = Math.min(MAX_SHARE_BYTES, environment.limits().heapBytes() / HEAP_DIVISOR);
-    cache = new SliceCache(shareBytes);
-    uploadMemory = new AsyncSemaphore(shareBytes);
+    // Each root has its own part, because the requests to a store that hangs keep their memory.
+    rootShareBytes = shareBytes / Math.max(1, config.roots().stream().map(config::findRoot).distinct().count());
+    cache = new SliceCache(shareBytes,
+        uri -> readLimitsByRoot.computeIfAbsent(config.findRoot(uri), _ -> new AsyncSemaphore(rootShareBytes / 2)));
   }
 
   /** Throws {@link IllegalArgumentException} if {@code uri} is not under this node's {@code archive-roots}. */
@@ -70,9 +75,9 @@ public final class ArchiveResources {
     return cache;
   }
 
-  /** Returns the limit on the bytes of the uploads in progress. */
-  public AsyncSemaphore getUploadMemory() {
-    return uploadMemory;
+  /** Returns the limit on the bytes of the uploads in progress under the root of {@code uri}. */
+  public AsyncSemaphore getUploadMemory(String uri) {
+    return uploadLimitsByRoot.computeIfAbsent(config.findRoot(uri), _ -> new AsyncSemaphore(rootShareBytes));
   }
 
   public GrantSource getGrantSource() {

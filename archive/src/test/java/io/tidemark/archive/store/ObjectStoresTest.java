@@ -1,0 +1,111 @@
+package io.tidemark.archive.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.net.httpserver.HttpServer;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.auth.credentials.internal.WebIdentityCredentialsUtils;
+
+class ObjectStoresTest {
+  private static final S3Options NO_OPTIONS = new S3Options("", "", "", "");
+
+  @TempDir
+  Path directory;
+
+  @Test
+  void storeThatHangsDelaysNoOtherRoot() throws IOException {
+    Path pipe = createPipe();
+    Files.write(directory.resolve("object"), new byte[3]);
+    try (var stores = new ObjectStores(NO_OPTIONS)) {
+      ObjectStore hung = stores.openStore(directory.toUri().toString(), "first");
+      List<CompletableFuture<byte[]>> reads =
+          Stream.generate(() -> hung.readObject("pipe", 0, 1)).limit(CallPool.THREAD_COUNT).toList();
+
+      assertThat(stores.openStore(directory.toUri().toString(), "second").readObject("object", 0, 8).join()).hasSize(3);
+      assertThat(reads).noneMatch(CompletableFuture::isDone);
+    } finally {
+      releaseReaders(pipe);
+    }
+  }
+
+  @Test
+  void callThatHangsFailsAsUnavailable() throws IOException {
+    Path pipe = createPipe();
+    try (var stores = new ObjectStores(NO_OPTIONS, Duration.ofMillis(50))) {
+      assertThatThrownBy(stores.openStore(directory.toUri().toString()).readObject("pipe", 0, 1)::join)
+          .matches(error -> ArchiveException.hasKind(error, ArchiveException.Kind.UNAVAILABLE))
+          .hasMessageContaining("has not answered within 50ms");
+    } finally {
+      releaseReaders(pipe);
+    }
+  }
+
+  @Test
+  void onlyAMarkerCreatesTheRoot() {
+    Path root = directory.resolve("renamed");
+    try (var stores = new ObjectStores(NO_OPTIONS)) {
+      ObjectStore store = stores.openStore(root.toUri().toString());
+
+      assertThatThrownBy(store.putObject("orders/entries/1", List.of(new byte[1]))::join)
+          .matches(error -> ArchiveException.hasKind(error, ArchiveException.Kind.UNAVAILABLE));
+      assertThat(root).doesNotExist();
+
+      store.putObject(ObjectStore.MARKER_DIRECTORY + "/1", List.of(new byte[1])).join();
+      store.putObject("orders/entries/1", List.of(new byte[1])).join();
+      assertThat(root.resolve("orders/entries/1")).hasSize(1);
+    }
+  }
+
+  @Test
+  void endpointKeepsTheRegionOfTheEnvironment() throws IOException {
+    CompletableFuture<String> authorization = new CompletableFuture<>();
+    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.createContext("/", exchange -> {
+      authorization.complete(exchange.getRequestHeaders().getFirst("Authorization"));
+      exchange.sendResponseHeaders(204, -1);
+      exchange.close();
+    });
+    server.start();
+    System.setProperty("aws.region", "eu-west-3");
+    try (var stores =
+        new ObjectStores(new S3Options("http://127.0.0.1:" + server.getAddress().getPort(), "", "id", "secret"))) {
+      stores.openStore("s3://audit").deleteObject("object").join();
+
+      assertThat(authorization.join()).contains("/eu-west-3/s3/");
+    } finally {
+      System.clearProperty("aws.region");
+      server.stop(0);
+    }
+  }
+
+  /** The call fails unless the module that also serves profiles with a role is on the class path. */
+  @Test
+  void supportsWebIdentityTokens() {
+    assertThat(WebIdentityCredentialsUtils.factory().getClass().getName()).contains(".sts.");
+  }
+
+  /** Opening a named pipe for reading blocks until it has a writer, as a call on a hung mount does. */
+  private Path createPipe() throws IOException {
+    Path pipe = directory.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().onExit().join().exitValue()).isZero();
+    return pipe;
+  }
+
+  private static void releaseReaders(Path pipe) throws IOException {
+    try (var _ = new RandomAccessFile(pipe.toFile(), "rw")) {
+      Files.delete(pipe);
+    }
+  }
+}
