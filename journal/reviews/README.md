@@ -28,3 +28,4 @@
 | [240 Soak and promise check](240-soak-and-promise-check.md) | An hour under faults, limited links with proxies, the upgrade and the mutants; false damage in the archive, and two gaps after a restore |
 | [245 Console and quotas](245-console-and-quotas.md) | Quotas on every interface through a kill, the console during outages, and advice for a refused snapshot |
 | [247 Changed tests](247-changed-tests.md) | The campaign, fault runs and upgrade on the merged code; a sharded consumer that could not join a partition, and two dropped tests |
+| [256 Growth and halts](256-growth-and-halts.md) | What clients can make grow, its bounds, and every path to a halt |

@@ -22,7 +22,7 @@ import java.util.Optional;
  * serves late retries. At twice the budget they also expire what may be in use, and refuse what cannot expire.
  */
 final class StateMemory {
-  /** Per log, whatever the node's budget: 256 batches in which every condition is refused. */
+  /** Per log, whatever the node's budget: the whole windows of 256 sessions in which every condition is refused. */
   static final int MAX_REFUSAL_COUNT = 1 << 19;
   static final long MEASUREMENT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
@@ -108,7 +108,7 @@ final class StateMemory {
   }
 
   /**
-   * Returns the refusal of a command that adds a session name or consumers for which the node has no room. Otherwise
+   * Returns the refusal of a command that adds a session name, consumers or a manifest for which the node has no room. Otherwise
    * it counts them at once, {@code voterCount} times, because the leaders on other nodes admit commands meanwhile.
    */
   Optional<Failure> admitCommand(LogRequest.Control request, int voterCount) {
@@ -123,10 +123,10 @@ final class StateMemory {
       budget.addUsage(addedBytes * voterCount, 0);
       return Optional.empty();
     }
-    return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the leader's node has no memory for more session names or"
-        + " consumers of this log, whose state takes " + Units.formatSize(measuredBytes) + " of "
+    return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the leader's node has no memory for more session names,"
+        + " consumers or snapshots of this log, whose state takes " + Units.formatSize(measuredBytes) + " of "
         + Units.formatSize(budget.getUsedBytes()) + " for all logs. Delete session names, unregister consumers,"
-        + " use fewer shards or partitions, or give the nodes a larger heap"));
+        + " lower snapshots-per-kind, use fewer shards or partitions, or give the nodes a larger heap"));
   }
 
   /** Call it when a leadership ends, whose last entries may never be applied. */

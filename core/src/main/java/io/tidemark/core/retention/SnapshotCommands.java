@@ -25,7 +25,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   static final int MAX_KIND_COUNT = 128;
 
   private static final int MAX_ABORTED_UPLOAD_COUNT = 4 * MAX_UPLOAD_COUNT;
-  /** With the limits on consumers and sessions, this keeps a state checkpoint within one frame of 64 MiB. */
+  /** Every state checkpoint holds all manifests. */
   private static final int MAX_MANIFESTS_LENGTH = 8 << 20;
   /** What a manifest counts besides its URI. */
   private static final int MANIFEST_OVERHEAD_LENGTH = 512;

@@ -8,7 +8,9 @@ import io.tidemark.protocol.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.Positive;
@@ -44,6 +46,27 @@ class KafkaCompatibilityTest {
 
     assertThat(TestRecord.readRecords(batch.nioBuffer())).isEqualTo(records);
     assertThat(TestRecord.buildBatch(records)).isEqualTo(batch);
+  }
+
+  @Property(tries = 500, seed = "1")
+  void everyReaderDecodesWhatRefusalsLeaveOfABatch(
+      @ForAll(supplier = TestRecord.Batches.class) List<TestRecord> records,
+      @ForAll io.tidemark.protocol.record.Compression compression, @ForAll byte removedBits) {
+    BitSet removedIndexes = BitSet.valueOf(new byte[]{removedBits});
+    removedIndexes.clear(records.size() - 1);
+    ByteBuf batch = TestRecord.buildBatch(records);
+    int plainBytes = batch.readableBytes();
+    RecordBatches.compressBatch(batch, 0, compression);
+
+    ByteBuf remainder = RecordBatches.copyBatchWithout(batch, removedIndexes, Unpooled.buffer());
+
+    RecordBatches.validateBatch(remainder);
+    assertThat(RecordBatches.isCompressed(remainder) ? RecordBatches.decompressBatch(remainder).length
+        : remainder.readableBytes()).isLessThanOrEqualTo(plainBytes);
+    List<TestRecord> expected =
+        IntStream.range(0, records.size()).filter(index -> !removedIndexes.get(index)).mapToObj(records::get).toList();
+    assertThat(TestRecord.readRecords(remainder.nioBuffer())).isEqualTo(expected);
+    assertThat(readWithKafka(remainder)).isEqualTo(expected);
   }
 
   @Property(tries = 5_000, seed = "1")

@@ -12,14 +12,27 @@ import io.tidemark.transport.Connection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 
 /** The subscriptions of one connection, by request id. */
 public final class ClientSubscriptions {
   private static final int MAX_SUBSCRIPTIONS = 16_384;
+  private static final Failure NO_HEAP = Failure.of(ErrorCode.OVERLOADED, "this process has no heap for more"
+      + " subscriptions; read from another, use fewer readers or partitions, or give it a larger heap");
+  /** A forwarded subscription also has a reader in the node's own client. */
+  private static final int PERMITS_PER_FORWARDED_SUBSCRIPTION = 4;
+
+  private record Forwarded(ForwardedSubscription subscription, Semaphore permits) {
+    void close() {
+      subscription.close();
+      permits.release(PERMITS_PER_FORWARDED_SUBSCRIPTION);
+    }
+  }
 
   private final Map<Long, Subscription> subscriptions = new LinkedHashMap<>();
-  private final Map<Long, ForwardedSubscription> forwardedSubscriptions = new LinkedHashMap<>();
+  private final Map<Long, Forwarded> forwardedSubscriptions = new LinkedHashMap<>();
 
   boolean isEmpty() {
     return subscriptions.isEmpty() && forwardedSubscriptions.isEmpty();
@@ -35,8 +48,7 @@ public final class ClientSubscriptions {
     }
     boolean isCounted = request.logId() != LogDescriptor.METADATA_LOG_ID;
     if (isCounted && !resources.getSubscriptionPermits().tryAcquire()) {
-      connection.send(requestId, Failure.of(ErrorCode.OVERLOADED, "this process has no heap for more subscriptions;"
-          + " read from another, use fewer readers or partitions, or give it a larger heap"));
+      connection.send(requestId, NO_HEAP);
       return;
     }
     var paced = new PacedConnection(connection, resources.getReaderEgress());
@@ -51,14 +63,20 @@ public final class ClientSubscriptions {
     source.accept(subscription);
   }
 
-  void addForwardedSubscription(long requestId, ForwardedSubscription subscription) {
-    forwardedSubscriptions.put(requestId, subscription);
+  /** Returns the refusal if the node has no heap for the subscription. */
+  Optional<Failure> addForwardedSubscription(long requestId, ForwardedSubscription subscription,
+      NodeResources resources) {
+    if (!resources.getSubscriptionPermits().tryAcquire(PERMITS_PER_FORWARDED_SUBSCRIPTION)) {
+      return Optional.of(NO_HEAP);
+    }
+    forwardedSubscriptions.put(requestId, new Forwarded(subscription, resources.getSubscriptionPermits()));
+    return Optional.empty();
   }
 
   public void controlSubscription(long requestId, StreamControl control) {
-    ForwardedSubscription forwarded = forwardedSubscriptions.get(requestId);
+    Forwarded forwarded = forwardedSubscriptions.get(requestId);
     if (forwarded != null && control instanceof StreamControl.AddCredit credit) {
-      forwarded.addCredit(credit.creditBytes());
+      forwarded.subscription().addCredit(credit.creditBytes());
     } else if (forwarded != null && control instanceof StreamControl.Unsubscribe) {
       forwardedSubscriptions.remove(requestId);
       forwarded.close();
@@ -76,6 +94,7 @@ public final class ClientSubscriptions {
 
   public void close() {
     List.copyOf(subscriptions.values()).forEach(Subscription::close);
-    forwardedSubscriptions.values().forEach(ForwardedSubscription::close);
+    forwardedSubscriptions.values().forEach(Forwarded::close);
+    forwardedSubscriptions.clear();
   }
 }

@@ -25,8 +25,10 @@ record SubscriptionHandlers(ReplicaManager replicas, MetadataService metadata) {
         location -> {
           var subscription = new ForwardedSubscription(replicas.getLoopContext(request.logId()), quota,
               context.connection(), request, context.responder());
-          subscriptions.addForwardedSubscription(context.requestId(), subscription);
-          metadata.runIfLogExists(request.logId(), context.responder(), () -> subscription.open(location));
+          subscriptions.addForwardedSubscription(context.requestId(), subscription, replicas.getResources())
+              .ifPresentOrElse(context.responder()::respond,
+                  () -> metadata.runIfLogExists(request.logId(), context.responder(),
+                      () -> subscription.open(location)));
         });
   }
 
