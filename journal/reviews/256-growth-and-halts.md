@@ -12,6 +12,7 @@ a client chooses. [The limits](../../docs/reference/limits.md) give the bounds.
 | Key tables; hashes of waiting batches | 64 MiB; the queue | 1/8 of the heap; the quota of incoming batches |
 | Replicas and their descriptors | 4,096 partitions | `ReplicaLimit` |
 | Subscriptions, forwarded ones included | 16,384 | 1/5 of the heap |
+| Beginnings of frames without a reservation | 512 KiB | 1/8 of direct memory |
 | Waiting Kafka frames | 128 KiB and one read | The quota of incoming batches |
 | Decompression | 17 MiB per batch | `LargeBatchPermits`; validation takes one batch per event loop |
 | A client's routes | | 8,192 and those in use |
@@ -19,7 +20,6 @@ a client chooses. [The limits](../../docs/reference/limits.md) give the bounds.
 These still have no bound per process:
 
 - The catalog keeps the end offset of every deleted log's name, and a node one entry per replica that it has deleted since its start.
-- A connection may buffer up to 512 KiB of a frame before its reservation is granted, so only `max-connections` bounds the sum.
 - The client objects of an HTTP `join`, and of the pooled HTTP sessions and tokens, count toward no budget.
 - A proxy's shares of direct memory add up to more than it has ([entry 210](../decisions/210-late-readers.md#paused-readers)).
 

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +44,7 @@ public final class MemoryQuota {
   private final int stallCheckCount;
   private final SizeClass small = new SizeClass();
   private final SizeClass large = new SizeClass();
+  private final AtomicLong unreservedBytes = new AtomicLong();
   /** The sizes of the shared buffers, once for each reference but the first. */
   private long duplicateBytes;
   private boolean checkScheduled;
@@ -87,6 +89,14 @@ public final class MemoryQuota {
     reservation.sizeClass.usedBytes += sizeBytes;
     reservation.granted.complete(null);
     return reservation;
+  }
+
+  /**
+   * Counts the buffers that hold the beginnings of frames, which have no reservation yet. Returns whether all of them
+   * are within the capacity.
+   */
+  public boolean addUnreservedBytes(long deltaBytes) {
+    return unreservedBytes.addAndGet(deltaBytes) / 2 <= classCapacityBytes;
   }
 
   /** Returns whether half of the capacity for small or for large reservations is used, so that none should be idle. */

@@ -108,8 +108,8 @@ final class StateMemory {
   }
 
   /**
-   * Returns the refusal of a command that adds a session name, consumers or a manifest for which the node has no room. Otherwise
-   * it counts them at once, {@code voterCount} times, because the leaders on other nodes admit commands meanwhile.
+   * Returns the refusal of a command that adds a session name, consumers or a manifest for which the node has no room.
+   * Otherwise it counts them at once, {@code voterCount} times, because other leaders admit commands meanwhile.
    */
   Optional<Failure> admitCommand(LogRequest.Control request, int voterCount) {
     long addedBytes = request.command() instanceof SessionCommand.OpenSession(String name)

@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
 final class FrameAdmission {
   /** A frame is buffered without a reservation until this much of it has arrived. */
   static final int MAX_UNRESERVED_BYTES = 32 << 10;
+  /** Commands and small batches fit, so a flood of large frames does not disconnect their senders. */
+  private static final int MAX_UNCHECKED_BYTES = 8 << 10;
 
   private final Supplier<@Nullable MemoryQuota> getQuota;
   private final IntPredicate acceptsFrame;
@@ -22,6 +24,8 @@ final class FrameAdmission {
   private MemoryQuota.@Nullable Reservation reservation;
   /** The size of the current frame while the listener does not accept it, or 0. */
   private int deferredFrameBytes;
+  private int unreservedBytes;
+  private @Nullable MemoryQuota chargedQuota;
 
   /** {@code onWaitingChanged} and {@code onStalled} are called on any thread. */
   FrameAdmission(Supplier<@Nullable MemoryQuota> getQuota, IntPredicate acceptsFrame, Runnable onWaitingChanged,
@@ -63,6 +67,22 @@ final class FrameAdmission {
     }
   }
 
+  /**
+   * Counts the buffer of a frame that is not admitted, or 0 once it is. While those of all connections exceed the
+   * quota's capacity, a connection that needs a larger one is closed.
+   */
+  void setUnreservedBytes(int sizeBytes) {
+    MemoryQuota quota = unreservedBytes == 0 ? getQuota.get() : chargedQuota;
+    if (quota != null && sizeBytes != unreservedBytes) {
+      boolean hasRoom = quota.addUnreservedBytes(sizeBytes - unreservedBytes);
+      chargedQuota = quota;
+      unreservedBytes = sizeBytes;
+      if (!hasRoom && sizeBytes > MAX_UNCHECKED_BYTES) {
+        onStalled.run();
+      }
+    }
+  }
+
   /** Returns whether the socket must not be read. */
   boolean isWaiting() {
     return deferredFrameBytes > 0 || (reservation != null && !reservation.isGranted());
@@ -76,6 +96,7 @@ final class FrameAdmission {
   void releaseFrame() {
     boolean wasWaiting = isWaiting();
     deferredFrameBytes = 0;
+    setUnreservedBytes(0);
     if (reservation != null) {
       reservation.close();
       reservation = null;

@@ -112,9 +112,12 @@ final class FrameDecoder {
   }
 
   private int chooseCapacity(int frameLength, int arrivedBytes) {
-    return Math.min(frameLength, admission.admitFrame(frameLength, arrivedBytes)
+    boolean isAdmitted = admission.admitFrame(frameLength, arrivedBytes);
+    int capacity = Math.min(frameLength, isAdmitted
         ? Math.max(MAX_INITIAL_FRAME_BUFFER_BYTES, arrivedBytes * GROWTH_FACTOR)
         : Math.max(MIN_FRAME_BUFFER_BYTES, 2 * arrivedBytes));
+    admission.setUnreservedBytes(isAdmitted ? 0 : capacity);
+    return capacity;
   }
 
   private int readFrameLength(ByteBuf input, int index) {

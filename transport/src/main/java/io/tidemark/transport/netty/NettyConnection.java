@@ -51,7 +51,7 @@ final class NettyConnection implements Connection {
   private final SendProgress sendProgress = new SendProgress();
   private final FrameAdmission admission = new FrameAdmission(this::getFrameQuota, this::acceptsFrame,
       this::onWaitingChanged,
-      () -> closeLater("the rest of a frame did not arrive while other clients waited for its memory"));
+      () -> closeLater("its incomplete frame held memory that other clients needed"));
   private final Runnable flushTask = this::flushFrames;
   /** The first reason for closing. Once it is set, no frame is delivered. */
   private final AtomicReference<@Nullable String> closeReason = new AtomicReference<>();

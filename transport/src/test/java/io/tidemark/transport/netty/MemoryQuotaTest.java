@@ -94,6 +94,23 @@ class MemoryQuotaTest {
     assertThat(quota.getUsedBytes()).isZero();
   }
 
+  @Test
+  void closesConnectionsOnceTheBeginningsOfFramesExceedTheCapacity() {
+    MemoryQuota smallQuota = new MemoryQuota(MIB, loop);
+    AtomicInteger closedCount = new AtomicInteger();
+    List<FrameDecoder> decoders = new ArrayList<>();
+    for (int index = 0; index < 40; index++) {
+      decoders.add(
+          createDecoder(
+              new FrameAdmission(() -> smallQuota, frameBytes -> true, () -> {}, closedCount::incrementAndGet)));
+      decoders.get(index).decodeInput(Unpooled.wrappedBuffer(TestFrames.encodeFrame(1, MIB)).writerIndex(16 << 10));
+    }
+
+    assertThat(closedCount).as("buffers of 32 KiB beyond 1 MiB").hasValue(8);
+    decoders.forEach(FrameDecoder::releasePartialFrame);
+    assertThat(smallQuota.addUnreservedBytes(MIB)).isTrue();
+  }
+
   private FrameAdmission createAdmission() {
     return new FrameAdmission(() -> quota, frameBytes -> true, () -> {}, () -> {});
   }
