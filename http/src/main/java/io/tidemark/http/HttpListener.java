@@ -84,7 +84,7 @@ public final class HttpListener implements AutoCloseable {
         QuotaRoutes.listRoutes(),
         List.of(new AppendRoute(memory, recordMemory, () -> connectClient(node.getNetwork())).getRoute(),
             new ReadRoute(memory, recordMemory, _ -> Optional.empty()).getRoute(),
-            new JoinRoute(recordMemory).getRoute(),
+            new JoinRoute(memory, recordMemory).getRoute(),
             new HistoryRoute(node).getRoute(), StaticRoutes.getDescriptionRoute()))
         .flatMap(List::stream).toList();
   }

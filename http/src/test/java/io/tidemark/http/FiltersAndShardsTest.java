@@ -2,6 +2,11 @@ package io.tidemark.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,6 +156,40 @@ class FiltersAndShardsTest {
     assertThat(offsets).containsExactly(0L, 0L, 0L, 0L, 1L, 1L, 1L, 1L);
   }
 
+  @Test
+  void chargesUnfinishedJoinBodiesToTheMemoryOfRequests() throws IOException {
+    String path = logPath + "/consumers/indexer/join";
+    String body = "{'instance':'" + "!".repeat(1_000_000) + "'}";
+    byte[] request = ("POST /api/v1/" + path + " HTTP/1.1\r\nHost: " + NODE.getNode().getHttpAddress()
+        + "\r\nContent-Type: application/json\r\nContent-Length: " + (body.length() + 1) + "\r\n\r\n" + body)
+        .getBytes(StandardCharsets.US_ASCII);
+    List<Socket> sockets = new ArrayList<>();
+    try {
+      // The node reserves 16 bytes per byte, so the last of these has no room.
+      while (16L * body.length() * (sockets.size() - 1) <= NODE.getNode().getResources().getHttpRequestBytes()) {
+        sockets.add(new Socket(InetAddress.getLoopbackAddress(), NODE.getNode().getHttpAddress().port()));
+        sockets.getLast().getOutputStream().write(request);
+      }
+      waitUntil(() -> sockets.stream().anyMatch(FiltersAndShardsTest::hasResponse));
+      assertThat(sockets.stream().filter(FiltersAndShardsTest::hasResponse).findFirst().orElseThrow().getInputStream()
+          .readNBytes(12)).asString(StandardCharsets.US_ASCII).isEqualTo("HTTP/1.1 503");
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+    waitUntil(() -> api.send("POST", path, body).text().contains("is not the state"));
+    assertThat(api.send("POST", path, "[" + "{},".repeat(300_000) + "{}]").text()).contains("Token count");
+  }
+
+  private static boolean hasResponse(Socket socket) {
+    try {
+      return socket.getInputStream().available() > 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
   private void appendRecords() {
     api.send("POST", logPath + "/records", IntStream.range(0, RECORD_COUNT)
         .mapToObj(index -> "{'key':'key-" + index % 10 + "'}").collect(Collectors.joining(",", "[", "]")))
@@ -162,7 +201,6 @@ class FiltersAndShardsTest {
         .map(consumer -> consumer.get("checkpoint_offset").asLong()).toList();
   }
 
-  /** Each evaluation of {@code condition} is a blocking poll. */
   private static void waitUntil(BooleanSupplier condition) {
     long startNanos = System.nanoTime();
     while (!condition.getAsBoolean()) {

@@ -7,9 +7,12 @@ import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.JsonResponse;
 import io.tidemark.http.routing.Route;
+import io.tidemark.server.security.Permission;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * {@code tidemark read --join}, as one request per poll. The client keeps the instance's state, so any node can answer,
@@ -21,16 +24,32 @@ public final class JoinRoute {
   private static final long DEFAULT_LIMIT = 1000;
   /** Holds the state of an instance with the most shards and partitions. */
   private static final int MAX_BODY_BYTES = 1 << 20;
+  /** Covers the copies of the state's text, and the shards that it describes. */
+  private static final int MEMORY_BYTES_PER_BODY_BYTE = 16;
+  private static final Set<String> FIELDS = Set.of("instance", "limit", "base64", "leave");
 
+  private final MemoryBudget memory;
   private final RecordMemory recordMemory;
 
-  public JoinRoute(RecordMemory recordMemory) {
+  public JoinRoute(MemoryBudget memory, RecordMemory recordMemory) {
+    this.memory = memory;
     this.recordMemory = recordMemory;
   }
 
   public Route getRoute() {
-    return Route.of("POST /api/v1/logs/{log}/consumers/{name}/join", this::pollShards).withFields("instance", "limit",
-        "base64", "leave").withMaxBodyBytes(MAX_BODY_BYTES);
+    return Route.of("POST /api/v1/logs/{log}/consumers/{name}/join", this::joinConsumer)
+        .withFields(FIELDS.toArray(String[]::new)).withDeferredBody();
+  }
+
+  private void joinConsumer(Call call) throws IOException {
+    // The log checks this too, but only after the body has taken memory from other callers.
+    call.requirePermission(Permission.ofCheckpoint(call.getLogName(), call.getArguments().requireName("name")));
+    try (MemoryBudget.Reservation reservation = memory.openReservation(call.getIdentity())) {
+      call.getArguments().readFields(
+          new RecordParser.MeteredStream(call.getExchange().getRequestBody(), reservation, MEMORY_BYTES_PER_BODY_BYTE),
+          FIELDS, MAX_BODY_BYTES);
+      pollShards(call);
+    }
   }
 
   private void pollShards(Call call) {

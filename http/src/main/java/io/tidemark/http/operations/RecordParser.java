@@ -50,7 +50,8 @@ final class RecordParser {
   /** Reads the whole body, so that an invalid record is found before any record is stored. */
   static List<NewRecord> parseRecords(InputStream body, MemoryBudget.Reservation reservation, boolean base64) {
     try (JsonParser parser =
-        FACTORY.createParser(ObjectReadContext.empty(), JsonBodies.openReader(new MeteredStream(body, reservation)))) {
+        FACTORY.createParser(ObjectReadContext.empty(),
+            JsonBodies.openReader(new MeteredStream(body, reservation, MEMORY_BYTES_PER_BODY_BYTE)))) {
       return new RecordParser(parser, reservation, base64).parseBody();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -169,12 +170,14 @@ final class RecordParser {
   }
 
   /** Charges the bytes that are read to the request, whether or not it declared a length. */
-  private static final class MeteredStream extends FilterInputStream {
+  static final class MeteredStream extends FilterInputStream {
     private final MemoryBudget.Reservation reservation;
+    private final int memoryBytesPerByte;
     private long readBytes;
 
-    MeteredStream(InputStream body, MemoryBudget.Reservation reservation) {
+    MeteredStream(InputStream body, MemoryBudget.Reservation reservation, int memoryBytesPerByte) {
       super(body);
+      this.memoryBytesPerByte = memoryBytesPerByte;
       this.reservation = reservation;
     }
 
@@ -186,7 +189,7 @@ final class RecordParser {
         if (readBytes > MAX_BODY_BYTES) {
           throw createTooLarge();
         }
-        reservation.addBytes((long) byteCount * MEMORY_BYTES_PER_BODY_BYTE);
+        reservation.addBytes((long) byteCount * memoryBytesPerByte);
       }
       return byteCount;
     }

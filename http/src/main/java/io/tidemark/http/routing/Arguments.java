@@ -18,12 +18,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.core.StreamReadFeature;
+import tools.jackson.core.json.JsonFactory;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** The path variables, query parameters and body fields of a request, as text. Errors name the argument. */
 public final class Arguments {
+  private static final int MAX_BODY_BYTES = 64 << 10;
   /** A query parameter of every route whose path names a log. */
   private static final String PARTITION = "partition";
 
@@ -32,7 +35,11 @@ public final class Arguments {
 
   /** Data binding is initialized by the first request that has a body. */
   private static final class MapperHolder {
-    static final JsonMapper MAPPER = JsonMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
+    /** Each token takes many times its size in a tree, so a larger body may have no more of them. */
+    static final JsonMapper MAPPER = JsonMapper
+        .builder(JsonFactory.builder()
+            .streamReadConstraints(StreamReadConstraints.builder().maxTokenCount(MAX_BODY_BYTES).build()).build())
+        .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
   }
 
   Arguments(Route route, Map<String, String> pathVariables, Map<String, List<String>> query, InputStream body)
@@ -47,8 +54,8 @@ public final class Arguments {
       }
       values.put(name, texts.getFirst());
     });
-    if (!route.bodyFields().isEmpty()) {
-      readFields(body, route.bodyFields(), route.maxBodyBytes());
+    if (!route.bodyFields().isEmpty() && !route.defersBody()) {
+      readFields(body, route.bodyFields(), MAX_BODY_BYTES);
     }
   }
 
@@ -107,7 +114,8 @@ public final class Arguments {
     return objects.getOrDefault(name, Map.of());
   }
 
-  private void readFields(InputStream body, Set<String> knownNames, int maxBodyBytes) throws IOException {
+  /** Adds the fields of a body that is one JSON object. A caller that allows more than 64 KiB meters the body. */
+  public void readFields(InputStream body, Set<String> knownNames, int maxBodyBytes) throws IOException {
     byte[] bytes = body.readNBytes(maxBodyBytes + 1);
     if (bytes.length > maxBodyBytes) {
       throw new HttpFailure(HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE, ErrorCode.LIMIT_EXCEEDED.name(),

@@ -14,12 +14,11 @@ import java.util.Set;
  * @param path a template in which {@code {name}} stands for one segment
  * @param bodyFields the fields of a body that is one JSON object
  * @param mediaTypes the accepted types of the body; empty if there is no body
- * @param maxBodyBytes the limit of a body with {@code bodyFields}
+ * @param defersBody whether the handler reads the fields, with {@link Arguments#readFields}
  * @param isPublic whether the route is served without authentication
  */
 public record Route(String method, String path, Set<String> queryParameters, Set<String> bodyFields,
-    Set<String> mediaTypes, int maxBodyBytes, boolean isPublic, Handler handler) {
-  private static final int DEFAULT_MAX_BODY_BYTES = 64 << 10;
+    Set<String> mediaTypes, boolean defersBody, boolean isPublic, Handler handler) {
 
   /** Answers a request, or throws. */
   @FunctionalInterface
@@ -30,33 +29,33 @@ public record Route(String method, String path, Set<String> queryParameters, Set
   /** Creates a route without arguments from text such as {@code GET /api/v1/logs}. */
   public static Route of(String methodAndPath, Handler handler) {
     String[] parts = methodAndPath.split(" ", 2);
-    return new Route(parts[0], parts[1], Set.of(), Set.of(), Set.of(), DEFAULT_MAX_BODY_BYTES, false, handler);
+    return new Route(parts[0], parts[1], Set.of(), Set.of(), Set.of(), false, false, handler);
   }
 
   public Route withQuery(String... names) {
-    return new Route(method, path, Set.of(names), bodyFields, mediaTypes, maxBodyBytes, isPublic, handler);
+    return new Route(method, path, Set.of(names), bodyFields, mediaTypes, defersBody, isPublic, handler);
   }
 
   public Route withFields(String... names) {
-    return new Route(method, path, queryParameters, Set.of(names), Set.of(MediaTypes.JSON), maxBodyBytes, isPublic,
+    return new Route(method, path, queryParameters, Set.of(names), Set.of(MediaTypes.JSON), defersBody, isPublic,
         handler);
   }
 
-  public Route withMaxBodyBytes(int sizeBytes) {
-    return new Route(method, path, queryParameters, bodyFields, mediaTypes, sizeBytes, isPublic, handler);
+  public Route withDeferredBody() {
+    return new Route(method, path, queryParameters, bodyFields, mediaTypes, true, isPublic, handler);
   }
 
   /** Returns a route whose handler reads the body itself. */
   public Route withStream(String... types) {
-    return new Route(method, path, queryParameters, bodyFields, Set.of(types), maxBodyBytes, isPublic, handler);
+    return new Route(method, path, queryParameters, bodyFields, Set.of(types), defersBody, isPublic, handler);
   }
 
   public Route withHandler(Handler newHandler) {
-    return new Route(method, path, queryParameters, bodyFields, mediaTypes, maxBodyBytes, isPublic, newHandler);
+    return new Route(method, path, queryParameters, bodyFields, mediaTypes, defersBody, isPublic, newHandler);
   }
 
   public Route withoutAuthentication() {
-    return new Route(method, path, queryParameters, bodyFields, mediaTypes, maxBodyBytes, true, handler);
+    return new Route(method, path, queryParameters, bodyFields, mediaTypes, defersBody, true, handler);
   }
 
   /** Returns the values of the template's variables if {@code segments} matches it. */
