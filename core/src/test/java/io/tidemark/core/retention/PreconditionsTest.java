@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.ANY_EPOCH;
 import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.ErrorCode;
@@ -79,6 +80,34 @@ class PreconditionsTest {
     log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V3));
 
     assertFenced(moveCheckpoint(100, 0));
+  }
+
+  @Test
+  void expectedToFailRefusesOutdatedCheckpointAfterRewindAndOpeningInFormat2() {
+    startLog(FormatVersion.V2);
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
+    applyCommand(new ConsumerCommand.OpenConsumer("audit"));
+    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.CURRENT));
+
+    Response response = moveCheckpoint(100, 0);
+
+    assertThatThrownBy(() -> assertFenced(response)).isInstanceOf(AssertionError.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V2, FormatVersion.V3})
+  void expectedToFailInFormat2RefusesOutdatedEviction(int formatVersion) {
+    startLog(formatVersion);
+    var precondition = new Precondition(0, getReadEpoch(), Optional.empty(), false);
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
+
+    Response response = applyCommand(new ConsumerCommand.EvictConsumer("audit", "late"), Optional.of(precondition));
+
+    if (formatVersion == FormatVersion.V2) {
+      assertThatThrownBy(() -> assertFenced(response)).isInstanceOf(AssertionError.class);
+    } else {
+      assertFenced(response);
+    }
   }
 
   @Test
