@@ -12,6 +12,7 @@ import io.tidemark.protocol.model.NodeState;
 import io.tidemark.server.catalog.NodeEntry;
 import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.replica.ReplicaManager;
+import io.tidemark.server.runtime.NodeSpace;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashSet;
@@ -35,7 +36,7 @@ public final class NodeReporter {
   private static final int RING_SUCCESSOR_COUNT = 2;
 
   private final NodeInfo ownNode;
-  private final long capacityBytes;
+  private final NodeSpace space;
   private final long bootNonce;
   private final MetadataLog metadataLog;
   private final PeerHealth peerHealth;
@@ -49,10 +50,9 @@ public final class NodeReporter {
   private boolean removalLogged;
   private String lastProblem = "";
 
-  public NodeReporter(ReplicaManager replicas, MetadataLog metadataLog, long capacityBytes,
-      Consumer<Throwable> onFatalError) {
+  public NodeReporter(ReplicaManager replicas, MetadataLog metadataLog, Consumer<Throwable> onFatalError) {
     this.metadataLog = metadataLog;
-    this.capacityBytes = capacityBytes;
+    space = replicas.getSpace();
     this.onFatalError = onFatalError;
     ownNode = replicas.getConfig().getOwnNode();
     bootNonce = replicas.getBootNonce();
@@ -80,7 +80,8 @@ public final class NodeReporter {
     // A controller of format 1 does not record the boot nonce.
     boolean comparesNonce = metadataLog.getCatalog().getFormatVersion() >= FormatVersion.V2;
     if (!registering && ownEntry
-        .filter(entry -> entry.describes(ownNode, capacityBytes, comparesNonce ? bootNonce : entry.bootNonce()))
+        .filter(entry -> entry.describes(ownNode, space.getCapacityBytes(),
+            comparesNonce ? bootNonce : entry.bootNonce()))
         .isEmpty()) {
       registerNode();
     }

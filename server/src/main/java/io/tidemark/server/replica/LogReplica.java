@@ -81,6 +81,10 @@ public final class LogReplica {
   private boolean filesInUse;
   private boolean stopping;
   private volatile boolean discardingFiles;
+  /** Valid until the first run, because a replica that has not run has lost nothing. */
+  private volatile FoundingProof foundingProof = FoundingProof.NONE;
+  /** Whether existing files are those of an earlier attempt to create the replica. */
+  private volatile boolean isCreationStarted;
   private String failureReason = "";
   /** A copy of the setting {@code key-conditions}, so that other threads than the log's hash the keys. */
   private volatile boolean hashesKeys;
@@ -241,8 +245,8 @@ public final class LogReplica {
   }
 
   void start(FoundingProof founding) {
-    eventLoop
-        .execute(() -> openStore(descriptor.membership().isFounder(config.nodeId()) ? founding : FoundingProof.NONE));
+    foundingProof = descriptor.membership().isFounder(config.nodeId()) ? founding : FoundingProof.NONE;
+    eventLoop.execute(() -> openStore(foundingProof));
   }
 
   CompletableFuture<Void> stop() {
@@ -418,7 +422,9 @@ public final class LogReplica {
           eventLoop.execute(() -> foundFromArchive(founding ? FoundingProof.BY_PROCESS : FoundingProof.NONE));
           return;
         }
-        if (createsReplica) {
+        if (createsReplica && !(isCreationStarted && dataDirectory.containsReplica(descriptor.logId()))) {
+          foundingProof = founding ? FoundingProof.BY_PROCESS : FoundingProof.NONE;
+          isCreationStarted = true;
           dataDirectory.createReplica(descriptor, HardState.FOUNDING, initial.orElseThrow());
         }
         ReplicaStore store = dataDirectory.openReplica(descriptor, events, events);
@@ -448,6 +454,7 @@ public final class LogReplica {
       return;
     }
     failureReason = "";
+    foundingProof = FoundingProof.NONE;
     if (config.asyncWrites()) {
       environment.asyncWriters().apply(eventLoop).ifPresent(store::setAsyncWriter);
     }
@@ -471,7 +478,7 @@ public final class LogReplica {
     if (stopping) {
       stopped.complete(null);
     } else {
-      eventLoop.schedule(REOPEN_DELAY_NANOS, () -> openStore(FoundingProof.NONE));
+      eventLoop.schedule(REOPEN_DELAY_NANOS, () -> openStore(foundingProof));
     }
   }
 

@@ -71,6 +71,10 @@ public final class ReplicaManager {
     return config;
   }
 
+  public NodeSpace getSpace() {
+    return space;
+  }
+
   public NodeServices getServices() {
     return services;
   }

@@ -18,6 +18,7 @@ import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.metadata.AddressQuarantine;
 import io.tidemark.server.metadata.AdoptionReporter;
+import io.tidemark.server.metadata.CapacityMonitor;
 import io.tidemark.server.metadata.CatalogFile;
 import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.metadata.DiskProbe;
@@ -32,6 +33,7 @@ import io.tidemark.server.metadata.ReplicaReconciler;
 import io.tidemark.server.peer.PeerProbes;
 import io.tidemark.server.replica.ReplicaManager;
 import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.NodeSpace;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.runtime.WarmUpControl;
 import io.tidemark.server.security.AccessStore;
@@ -62,7 +64,7 @@ public final class MetadataService {
   private final EventLoop eventLoop;
   private final long processNonce;
   private final long bootNonce;
-  private final long capacityBytes;
+  private final NodeSpace space;
   private final long maxReplicaCount;
   private final int formatVersion;
   private final WarmUpControl warmUp;
@@ -83,6 +85,7 @@ public final class MetadataService {
   private final AdoptionReporter adoptionReporter;
   private final ControllerHost controllerHost;
   private final DiskProbe diskProbe;
+  private final CapacityMonitor capacityMonitor;
   private final PeerProbes peerProbes;
   /** When a current catalog first lacked a log that is newer than it. */
   private OptionalLong firstUnlistedNanos = OptionalLong.empty();
@@ -102,7 +105,8 @@ public final class MetadataService {
     formatVersion = environment.formatVersion();
     processNonce = environment.random().nextLong() | 1;
     bootNonce = replicas.getBootNonce();
-    capacityBytes = config.diskCapacityBytes() > 0 ? config.diskCapacityBytes() : dataDirectory.getCapacityBytes();
+    space = replicas.getSpace();
+    capacityMonitor = new CapacityMonitor(environment.storage(), config.dataDirectory(), space, eventLoop);
     quarantine = new AddressQuarantine(config, nodeDirectory, environment.storage());
     locator = new MetadataLocator(replicas, quarantine);
     accessStore = new AccessStore(environment.storage(), config.dataDirectory(),
@@ -121,7 +125,7 @@ public final class MetadataService {
     reconciler = new ReplicaReconciler(replicas, catalog, processNonce, dataDirectory.listLogIds());
     logLookup = new LogLookup(replicas, metadataLog, locator, storedLogs);
     administration = new LogAdministration(nodeDirectory, loop.client(), metadataLog);
-    nodeReporter = new NodeReporter(replicas, metadataLog, capacityBytes, environment.onFatalError());
+    nodeReporter = new NodeReporter(replicas, metadataLog, environment.onFatalError());
     logReporter = new LogReporter(replicas, metadataLog);
     adoptionReporter = new AdoptionReporter(replicas, metadataLog);
     duplicateCheck = new DuplicateCheck(loop, catalog, config.getOwnNode(), processNonce, onFatalError);
@@ -236,13 +240,13 @@ public final class MetadataService {
 
   private Response describeCluster() {
     return new Response.ClusterDescription(config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce,
-        capacityBytes);
+        space.getCapacityBytes());
   }
 
   private Response describeNode() {
-    return new StatusResponse.NodeDescription(config.clusterId(), config.getOwnNode(), processNonce, capacityBytes,
-        locator.getAdvertisedLocation(), locator.getMembership(), warmUp.isRunning(), formatVersion,
-        founding.describeFounding(), nodeDirectory.getIdentity().suggestUuid(), bootNonce,
+    return new StatusResponse.NodeDescription(config.clusterId(), config.getOwnNode(), processNonce,
+        space.getCapacityBytes(), locator.getAdvertisedLocation(), locator.getMembership(), warmUp.isRunning(),
+        formatVersion, founding.describeFounding(), nodeDirectory.getIdentity().suggestUuid(), bootNonce,
         maxReplicaCount);
   }
 
@@ -254,6 +258,9 @@ public final class MetadataService {
     locator.queryIfDue(!metadataLog.isCurrent());
     controllerHost.onTick();
     logReporter.reportChanges();
+    if (config.diskCapacityBytes() == 0) {
+      capacityMonitor.onTick();
+    }
     if (metadataLog.isCurrent()) {
       nodeReporter.reportTransitions();
       adoptionReporter.onTick();

@@ -15,7 +15,7 @@ public final class NodeSpace {
   /** A delayed replica asks again with every heartbeat of its leader, which is more often than this. */
   private static final long DELAY_MEMORY_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final long limitBytes;
+  private volatile long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile OptionalLong lastDelayNanos = OptionalLong.empty();
 
@@ -33,7 +33,7 @@ public final class NodeSpace {
 
     /** Returns whether the node would exceed its capacity if this replica took {@code sizeBytes}. */
     public boolean exceedsCapacity(long sizeBytes) {
-      return usedBytes.get() - ownBytes + sizeBytes > limitBytes;
+      return usedBytes.get() - ownBytes + sizeBytes > getLimitBytes();
     }
 
     public void recordDelay(long nowNanos) {
@@ -77,12 +77,24 @@ public final class NodeSpace {
   }
 
   public NodeSpace(long capacityBytes) {
-    limitBytes = SpaceDivision.computeUsableBytes(capacityBytes) + SpaceDivision.LOG_OVERHEAD_BYTES;
+    this.capacityBytes = capacityBytes;
+  }
+
+  public long getCapacityBytes() {
+    return capacityBytes;
+  }
+
+  public void setCapacityBytes(long newCapacityBytes) {
+    capacityBytes = newCapacityBytes;
+  }
+
+  public long getUsedBytes() {
+    return usedBytes.get();
   }
 
   /** Returns how much of the logs' part of the disk no replica takes. */
   public long getUnusedBytes() {
-    return Math.max(0, limitBytes - usedBytes.get());
+    return Math.max(0, getLimitBytes() - usedBytes.get());
   }
 
   /** Adds a replica whose files take {@code initialBytes}. It is removed by setting its use to 0. */
@@ -90,5 +102,9 @@ public final class NodeSpace {
     Account account = new Account();
     account.setUsedBytes(initialBytes);
     return account;
+  }
+
+  private long getLimitBytes() {
+    return SpaceDivision.computeUsableBytes(capacityBytes) + SpaceDivision.LOG_OVERHEAD_BYTES;
   }
 }
