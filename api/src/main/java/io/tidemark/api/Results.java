@@ -48,7 +48,7 @@ public final class Results {
   public static Optional<String> findCreationNotice(String logName, LogSettings settings) {
     return Optional.of("The log cannot be cut yet: no snapshot stands for its records. Publish "
         + "snapshots with 'tidemark snapshot publish " + logName + "', or, if its readers keep no state, run "
-        + "'tidemark log update " + logName + " --set snapshot-policy=position'.")
+        + "'tidemark log update " + Partitions.getLogName(logName) + " --set snapshot-policy=position'.")
         .filter(_ -> settings.snapshotPolicy() == LogSettings.SnapshotPolicy.REQUIRED);
   }
 

@@ -45,9 +45,13 @@ public final class TextArguments {
   /** Parses an ISO 8601 time with a zone offset, or a duration that is counted back from now. */
   public static Instant parseTime(String text) {
     try {
-      return text.contains(":")
+      Instant time = text.contains(":")
           ? OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant()
           : Instant.now().minus(Units.parseDuration(text));
+      // Requests carry milliseconds since 1970.
+      return Instant.ofEpochMilli(time.toEpochMilli());
+    } catch (ArithmeticException e) {
+      throw new IllegalArgumentException(Names.quote(text) + " is more than 292 million years away from 1970", e);
     } catch (DateTimeParseException | IllegalArgumentException e) {
       throw new IllegalArgumentException(Names.quote(text) + " is neither a time with a zone, such as "
           + "2030-01-31T08:00:00Z, nor a duration before now, such as 2h", e);

@@ -11,6 +11,7 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,6 +38,7 @@ class MainTest {
       log --json create ../orders                        | USAGE            | '../orders' is invalid
       read orders --from -2 --json                       | USAGE            | '-2' is not a non-negative integer
       read orders --from-time 2030-01-31T08:00 --json    | USAGE            | with a zone
+      read orders --from-time +999999999-01-01T00:00Z --json | USAGE        | million years
       read orders --node 0 --json                        | USAGE            | '0' is not a node id
       log list --timeout 5 --json                        | USAGE            | '5' is not a duration
       --cluster x log list --bootstrap localhost:1 --json | USAGE            | both set
@@ -48,6 +50,16 @@ class MainTest {
     assertThat(parseOutput().get("error").asString()).isEqualTo(expectedCode);
     assertThat(parseOutput().get("message").asString()).contains(expectedMessage);
     assertThat(standardError.size()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UTF-16, is not valid UTF-8", "UTF-16LE, must hold one token"})
+  void namesATokenFileInAnotherEncoding(Charset charset, String expectedMessage) throws IOException {
+    Path file = Files.writeString(directory.resolve("token"), "tmk_secret", charset);
+
+    executeCommand("log", "list", "--bootstrap", "localhost:1", "--token-file", file.toString(), "--json");
+
+    assertThat(parseOutput().get("message").asString()).contains(file.toString(), expectedMessage);
   }
 
   @Test

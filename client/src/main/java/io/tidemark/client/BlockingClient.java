@@ -70,6 +70,12 @@ final class BlockingClient {
         async.resolveFirstPartition(Partitions.requireValidName("log name", logName), requiresConfirmation, timeout)));
   }
 
+  /** See {@link AsyncClient#resolveFirstListedPartition}. */
+  Response.LogLocation resolveFirstListedPartition(String logName) {
+    return requireTokenLog(
+        await(async.resolveFirstListedPartition(Partitions.requireValidName("log name", logName), timeout)));
+  }
+
   /** See {@link AsyncClient#resolvePartitions}. */
   List<Response.LogLocation> resolvePartitions(String logName) {
     List<Response.LogLocation> partitions =

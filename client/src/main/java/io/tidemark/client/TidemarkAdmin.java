@@ -153,7 +153,7 @@ public final class TidemarkAdmin {
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */
   public void deleteLog(String logName) {
     PartitionCommands.requireWholeLog(logName, "is deleted only with its log");
-    client.await(client.async.deleteLog(client.resolveFirstPartition(logName, true), client.timeout));
+    client.await(client.async.deleteLog(client.resolveFirstListedPartition(logName), client.timeout));
   }
 
   /** Returns the token of a log's present state. It covers every record that was acknowledged before the call. */

@@ -44,6 +44,17 @@ class AdministrationTest {
   }
 
   @Test
+  void checkpointAtZeroReportsTheFirstOffset() {
+    String later = log + "-later";
+    api.send("POST", "logs", "{'log':'" + logName + "-later','first_offset':70,'settings':{'max-bytes':'1MiB'}}")
+        .assertSuccess();
+    api.send("POST", later + "/consumers", "{'name':'indexer','from':'floor'}").assertSuccess();
+
+    assertThat(api.sendWithToken("POST", later + "/consumers/indexer/checkpoint", "{'offset':0}").getJson()
+        .get("checkpoint_offset").asLong()).isEqualTo(70);
+  }
+
+  @Test
   void resumesOnlyTheSuspensionThatTheRequestNames() {
     api.send("POST", log + "/consumers", "{'name':'indexer','from':'floor'}").assertSuccess();
     JsonNode rewound = api.send("POST", log + "/consumers/indexer/rewind", "{'offset':0}").getJson();

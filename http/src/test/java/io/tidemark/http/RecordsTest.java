@@ -401,6 +401,7 @@ class RecordsTest {
     assertThat(readValues("?from_time=2999-01-01T00:00:00Z")).isEmpty();
     assertThat(readValues("?consumer=c")).containsExactly("c");
     api.get(records + "?from=1&consumer=c").assertFailure(400, "INVALID_ARGUMENT");
+    api.get(records + "?from_time=-999999999-01-01T00:00:00Z").assertFailure(400, "INVALID_ARGUMENT");
     api.get(records + "?from=-1").assertFailure(400, "INVALID_ARGUMENT");
   }
 

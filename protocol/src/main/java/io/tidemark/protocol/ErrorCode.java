@@ -16,7 +16,7 @@ public enum ErrorCode {
   SEQUENCE_GAP,
   /** No majority of the log's replicas answered before the timeout. */
   NO_QUORUM,
-  /** No node could be reached. */
+  /** No node could be reached, or the nodes could not reach the archive. */
   UNREACHABLE,
   /** The request may or may not have taken effect. */
   OUTCOME_UNKNOWN,

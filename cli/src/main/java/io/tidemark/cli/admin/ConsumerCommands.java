@@ -102,9 +102,10 @@ public final class ConsumerCommands {
 
     @Override
     protected void run(TidemarkClient client) {
+      long storedOffset = offset == 0 ? client.getAdmin().resolveLog(logName).resolveOffset(offset) : offset;
       position.getAdmin(client).checkpointConsumer(logName, consumerName, offset);
-      getOutput().printResult(Results.convertCheckpoint(logName, consumerName, offset),
-          "Moved the checkpoint of " + consumerName + " to offset " + offset + ".");
+      getOutput().printResult(Results.convertCheckpoint(logName, consumerName, storedOffset),
+          "Moved the checkpoint of " + consumerName + " to offset " + storedOffset + ".");
     }
   }
 

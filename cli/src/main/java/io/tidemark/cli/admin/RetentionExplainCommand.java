@@ -9,6 +9,7 @@ import io.tidemark.cli.command.PartitionOption;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -146,13 +147,15 @@ final class RetentionExplainCommand extends ClientCommand {
           holder.commands().forEach(command -> lines.add("  " + command));
         });
     lines.add("To give the log more space, if other logs can release it:");
-    lines.add("  tidemark log update " + log.name() + " --set max-bytes=SIZE");
+    lines.add("  tidemark log update " + Partitions.getLogName(log.name()) + " --set max-bytes=SIZE");
     return String.join("\n", lines);
   }
 
   private static String describeChoice(Holder holder) {
     if (holder.type() == RetentionExplanation.Type.ARCHIVE) {
-      return "To stop archiving, after a trim to the local floor:";
+      return "Uploads resume by themselves once the store is available. " + (holder.commands().isEmpty()
+          ? "Archiving cannot be stopped while a consumer or snapshot needs records that only the archive has."
+          : "To stop archiving, and delete the records that only the archive has:");
     }
     if (holder.type() != RetentionExplanation.Type.SNAPSHOT) {
       return "To release consumer " + holder.name() + " (evict with --dry-run shows the effect first):";

@@ -5,6 +5,7 @@ import io.tidemark.transport.Credentials;
 import io.tidemark.transport.tls.TlsContext;
 import io.tidemark.transport.tls.TlsFiles;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -39,7 +40,7 @@ public final class CredentialOptions {
     Optional<Path> certificate = hasOption ? Optional.ofNullable(certificateFile) : readPath("TLS_CERTIFICATE");
     Optional<Path> key = hasOption ? Optional.ofNullable(keyFile) : readPath("TLS_KEY");
     String token = tokenFile != null
-        ? checkToken(Files.readString(tokenFile), "--token-file " + tokenFile)
+        ? checkToken(readTokenFile(tokenFile), "--token-file " + tokenFile)
         : BaseCommand.readVariable("TIDEMARK_TOKEN").filter(_ -> !hasOption)
             .map(text -> checkToken(text, "TIDEMARK_TOKEN")).orElse("");
     boolean hasIdentity = certificate.isPresent() || key.isPresent() || !token.isEmpty();
@@ -57,6 +58,14 @@ public final class CredentialOptions {
     return new Credentials(Optional.of(TlsContext.loadForClient(files)), token, Optional.empty());
   }
 
+  private static String readTokenFile(Path file) throws IOException {
+    try {
+      return Files.readString(file);
+    } catch (CharacterCodingException e) {
+      throw new IllegalArgumentException("--token-file " + file + " is not valid UTF-8; save it in that encoding", e);
+    }
+  }
+
   private static Optional<Path> readPath(String variableSuffix) {
     return BaseCommand.readVariable("TIDEMARK_" + variableSuffix).map(Path::of);
   }
@@ -64,7 +73,7 @@ public final class CredentialOptions {
   /** The message never quotes the text, which may be another secret. */
   private static String checkToken(String text, String source) {
     String token = text.replace("\uFEFF", "").strip();
-    if (!token.matches("\\S{1," + Tokens.MAX_LENGTH + "}")) {
+    if (!token.matches("\\p{Graph}{1," + Tokens.MAX_LENGTH + "}")) {
       throw new IllegalArgumentException(source + " must hold one token, as 'tidemark token create' prints it");
     }
     return token;

@@ -149,7 +149,7 @@ public final class AppendCommand extends LogCommand {
     } catch (LineReader.LineTooLongException _) {
       addResult(failLine(duplicates, new AppendException(ErrorCode.RECORD_TOO_LARGE, "the record was not "
           + "stored: it exceeds max-record-bytes=" + session.getMaxRecordBytes() + "; split it, or raise the limit "
-          + "with 'tidemark log update " + logName + " --set max-record-bytes=SIZE'")));
+          + "with 'tidemark log update " + Partitions.getLogName(logName) + " --set max-record-bytes=SIZE'")));
     } catch (IllegalArgumentException e) {
       addResult(failLine(duplicates,
           new AppendException(ErrorCode.INVALID_ARGUMENT, "the record was not stored: " + e.getMessage())));

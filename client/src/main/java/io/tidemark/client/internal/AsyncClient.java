@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
@@ -112,6 +113,21 @@ public final class AsyncClient implements AutoCloseable {
     return new LogResolution(context, name, timeout).start(requiresConfirmation).exceptionallyCompose(
         error -> Failures.unwrapFailure(error).code() == ErrorCode.INVALID_ARGUMENT && Names.isValidLogName(name)
             ? new LogResolution(context, Partitions.formatName(name, 0), timeout).start(requiresConfirmation)
+            : CompletableFuture.failedFuture(error));
+  }
+
+  /** Like a confirmed {@link #resolveFirstPartition}, but skips the partitions that a restore has discarded. */
+  public CompletableFuture<Response.LogLocation> resolveFirstListedPartition(String name, Duration timeout) {
+    return new LogResolution(context, name, timeout).start(true).exceptionallyCompose(
+        error -> Failures.unwrapFailure(error).code() == ErrorCode.INVALID_ARGUMENT && Names.isValidLogName(name)
+            ? searchListedPartition(name, 0, timeout)
+            : CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<Response.LogLocation> searchListedPartition(String name, int partition, Duration timeout) {
+    return new LogResolution(context, Partitions.formatName(name, partition), timeout).start(true)
+        .exceptionallyCompose(error -> Failures.unwrapFailure(error).message().contains(Limits.UNLISTED_PARTITION)
+            ? searchListedPartition(name, partition + 1, timeout)
             : CompletableFuture.failedFuture(error));
   }
 

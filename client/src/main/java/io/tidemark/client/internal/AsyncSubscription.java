@@ -145,9 +145,7 @@ public final class AsyncSubscription {
   }
 
   private LogRoute getRoute() {
-    if (route == null) {
-      route = context.getRoute(location);
-    }
+    route = route == null ? context.getRoute(location) : route;
     return route;
   }
 
@@ -391,6 +389,7 @@ public final class AsyncSubscription {
     // After a round in which no replica had a majority, the reader needs none again.
     requestsBarrier &= delayNanos == 0;
     retryTimer.scheduleIfIdle(delayNanos);
+    listener.onSourceFailure(failure);
   }
 
   private void grantCredit() {

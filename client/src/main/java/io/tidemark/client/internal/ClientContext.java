@@ -3,6 +3,7 @@ package io.tidemark.client.internal;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
@@ -151,6 +152,10 @@ final class ClientContext {
         " within " + Units.formatDuration(timeout) + (lastProblem.isEmpty() ? "" : " (" + lastProblem + ")");
     if (isOverloaded && connections.getFrameCount() != startFrameCount) {
       return Failure.of(ErrorCode.OVERLOADED, subject + ": the node had no capacity" + detail + "; retry later");
+    }
+    if (lastProblem.contains(Limits.ARCHIVE_WAIT)) {
+      return Failure.of(ErrorCode.UNREACHABLE,
+          subject + ": the archive did not answer" + detail + "; make its store available to the nodes");
     }
     return connections.getFrameCount() == startFrameCount
         ? Failure.of(ErrorCode.UNREACHABLE,

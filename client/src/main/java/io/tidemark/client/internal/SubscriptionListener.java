@@ -2,6 +2,7 @@ package io.tidemark.client.internal;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.message.Failure;
 
 /** Receives the events of a subscription, on the client's event loop. */
 public interface SubscriptionListener {
@@ -55,6 +56,9 @@ public interface SubscriptionListener {
 
   /** Reports that later records need not be of the same history as the stripes that were not delivered. */
   default void onStripesDiscarded() {}
+
+  /** Reports why a source has failed, before the next one is tried. The listener may close the subscription. */
+  default void onSourceFailure(Failure failure) {}
 
   /** Called last, when a subscription that does not follow the log has delivered all its records. */
   default void onCompleted() {}

@@ -144,7 +144,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
           findHolder(register.name()).isPresent() || data.isHoldingKind(segments, register.snapshotKind())
               || data.streamPendingConsumers()
                   .anyMatch(pending -> ShardNames.getConsumerName(pending.name()).equals(register.name()));
-      case SessionCommand _ -> false;
+      // A name takes space in every later state checkpoint.
+      case SessionCommand session -> session instanceof SessionCommand.DeleteSession;
       default -> true;
     };
   }

@@ -1,6 +1,7 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.EpochUse;
@@ -123,7 +124,7 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
     Ownership.Holder holder = getOwnership().holder();
     boolean hasExemptReader = getOwnership().epochUse().equals(EpochUse.EXCLUSIVE)
         && (holder == Ownership.Holder.INSTANCE || holder == Ownership.Holder.READER);
-    return kafkaSuspension.isPresent() && isRegistered() && !hasExemptReader;
+    return kafkaSuspension.isPresent() && isRegistered() && !hasExemptReader && !ShardNames.isShard(name);
   }
 
   ConsumerInfo toInfo(LogExtent extent, long originTimeMillis) {

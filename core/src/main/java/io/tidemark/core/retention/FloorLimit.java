@@ -1,5 +1,6 @@
 package io.tidemark.core.retention;
 
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.RetentionExplanation;
 import java.util.Comparator;
 import java.util.List;
@@ -53,10 +54,17 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
     };
   }
 
-  /** Returns command lines, each of which releases this limit. */
-  List<String> listReleaseCommands(String logName) {
+  /** Returns command lines, each of which releases this limit. Only an archive's may be empty. */
+  List<String> listReleaseCommands(RetentionData data) {
+    String logName = data.getLogName();
+    String update = "tidemark log update " + Partitions.getLogName(logName);
     if (isArchive()) {
-      return List.of("tidemark log update " + logName + " --set archive-uri=");
+      // The records that only the archive has must be cut first, which another limit may prevent.
+      long localFloorOffset = data.getLocalFloorOffset();
+      String trim = "tidemark retention trim " + logName + " --to " + localFloorOffset + " && ";
+      return data.getSafeLimit() < localFloorOffset
+          ? List.of()
+          : List.of((localFloorOffset > data.floorOffset ? trim : "") + update + " --set archive-uri=");
     }
     if (isConsumer()) {
       return List.of("tidemark consumer evict " + logName + " " + name + " --reason TEXT",
@@ -64,7 +72,7 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
     }
     String publish = "tidemark snapshot publish " + logName + " --offset OFFSET --file FILE";
     return name.isEmpty()
-        ? List.of(publish, "tidemark log update " + logName + " --set snapshot-policy=position")
+        ? List.of(publish, update + " --set snapshot-policy=position")
         : List.of(publish + " --kind " + name);
   }
 }

@@ -1,6 +1,8 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.log.SegmentTable;
+import io.tidemark.core.space.SegmentOverhead;
+import io.tidemark.protocol.Units;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -10,10 +12,13 @@ final class RefusalAdvice {
   private final RetentionData data;
   /** The limits that must all be released before a segment is freed, in the order in which to release them. */
   private final List<FloorLimit> holders;
+  /** The part of the budget that the state checkpoints take after the furthest cut. */
+  private final long overheadBytes;
 
   RefusalAdvice(RetentionData data, SegmentTable segments) {
     this.data = data;
     int segmentIndex = segments.findSegment(data.getPinnedOffset());
+    overheadBytes = SegmentOverhead.getChargedBytes(segments, segmentIndex);
     // No cut frees the last segment, so nothing within it is a cause.
     List<FloorLimit> limits = segmentIndex == segments.getStarts().size() - 1
         ? List.of()
@@ -33,7 +38,9 @@ final class RefusalAdvice {
   /** Returns a clause that names the holders. */
   String describeCause() {
     if (holders.isEmpty()) {
-      return "no consumer or snapshot pins space that a cut could free";
+      return isFilledByState()
+          ? "its state checkpoints, which hold every session name, take " + Units.formatSize(overheadBytes)
+          : "no consumer or snapshot pins space that a cut could free";
     }
     List<String> descriptions = holders.stream().limit(2).map(data::describeLimit).toList();
     return "the floor is held by " + String.join(" and by ", descriptions)
@@ -42,14 +49,22 @@ final class RefusalAdvice {
 
   /** Returns a clause with the next step. */
   String describeRemedy() {
+    String budgetRemedy = ", or " + SnapshotCommands.describeBudgetRemedy(data);
     if (findFirstHolder().filter(FloorLimit::isArchive).isPresent()) {
       String problem = data.archive.orElseThrow().problem();
-      return "make the archive's store available or faster, or raise max-bytes"
+      return "make the archive's store available or faster" + budgetRemedy
           + (problem.isEmpty() ? "" : " (" + problem + ")");
     }
     return findFirstHolder().map(limit -> (holders.size() == 1 ? "release it with '" : "release each, beginning with '")
-        + limit.listReleaseCommands(data.getLogName()).getFirst() + "', or raise max-bytes")
-        .orElse("append smaller batches, or raise max-bytes");
+        + limit.listReleaseCommands(data).getFirst() + "'")
+        .orElse(isFilledByState()
+            ? "delete finished sessions with 'tidemark session delete " + data.getLogName() + " NAME --reason TEXT'"
+            : "append smaller batches")
+        + budgetRemedy;
+  }
+
+  private boolean isFilledByState() {
+    return overheadBytes > data.budget.totalBytes() / 2;
   }
 
   private Optional<FloorLimit> findFirstHolder() {

@@ -129,7 +129,7 @@ public final class RetentionExplainer {
     return Stream.concat(
         findConsumer(limit).filter(ConsumerRecord::awaitsResume)
             .map(consumer -> KafkaSuspension.formatResumeCommand(data.getLogName(), consumer.name())).stream(),
-        limit.listReleaseCommands(data.getLogName()).stream()).toList();
+        limit.listReleaseCommands(data).stream()).toList();
   }
 
   /** Returns whether {@code limit} is an evictable consumer, or a snapshot that only such consumers need. */

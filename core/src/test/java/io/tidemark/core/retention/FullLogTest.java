@@ -57,6 +57,26 @@ class FullLogTest {
   }
 
   @Test
+  void logThatIsFullOfSessionNamesAcceptsTheDeletionThatItsErrorNames() {
+    log.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.V3));
+    log.segments.measureCheckpoints(_ -> BUDGET_BYTES);
+
+    assertThat(log.appendBatch(1).orElseThrow().message()).contains("every session name", "tidemark session delete");
+    assertThat(checkCommand(300 << 10, new SessionCommand.OpenSession("next"))).isPresent();
+    assertThat(checkCommand(300 << 10, new SessionCommand.DeleteSession("finished", "test", 0))).isEmpty();
+  }
+
+  @Test
+  void refusedAppendNamesMaxBytesOnlyIfItLimitsTheBudget() {
+    log.registerConsumer("audit", 0, false, "");
+    assertThat(log.appendRecords(BUDGET_RECORD_COUNT).orElseThrow().message()).contains("free disk space on")
+        .doesNotContain("max-bytes");
+
+    log.applyCommand(new PolicyCommand.UpdateSettings(Map.of("max-bytes", "4MiB")));
+    assertThat(log.appendBatch(8).orElseThrow().message()).contains("raise max-bytes");
+  }
+
+  @Test
   void projectionConfirmsItsHistoryOnceAfterTheReserveIsUsed() {
     log.registerConsumer("audit", 0, false, "");
     log.appendRecords(BUDGET_RECORD_COUNT);

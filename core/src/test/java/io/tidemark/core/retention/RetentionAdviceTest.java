@@ -39,7 +39,7 @@ class RetentionAdviceTest {
     log.appendRecords(BUDGET_RECORD_COUNT / 2);
     log.registerConsumer("audit", log.tail.getEndOffset() - 1, false, "");
 
-    assertThat(log.appendBatch(BUDGET_RECORD_COUNT).orElseThrow().message()).contains("max-bytes")
+    assertThat(log.appendBatch(BUDGET_RECORD_COUNT).orElseThrow().message()).contains("smaller batches")
         .doesNotContain("audit");
     assertThat(log.listDecisions(Decision.Type.REFUSAL_START)).extracting(Decision::subject).containsExactly("orders");
   }

@@ -66,6 +66,15 @@ class ShardCommandsTest {
   }
 
   @Test
+  void shardsAwaitNoResumptionOfKafkaCommits() {
+    applyCommand(new ConsumerCommand.UnregisterConsumer("indexer"));
+    applyCommand(createRegistration("indexer", 50, 2));
+    applyCommand(new ConsumerCommand.RewindConsumer("indexer", 0));
+
+    assertThat(listConsumers()).hasSize(2).noneMatch(ConsumerInfo::awaitsResume);
+  }
+
+  @Test
   void readBelowTheFloorNamesASnapshotIfOnlyShardsHaveOne() {
     var unclaimed = new RetentionFixture(Map.of());
     unclaimed.applyLeaderCommand(unclaimed.state.createFormatCommand(FormatVersion.V4));

@@ -59,9 +59,10 @@ public final class ConsumerRoutes {
   private static void moveCheckpoint(Call call) {
     long offset = call.getArguments().requireNumber("offset");
     String name = getConsumerName(call);
-    call.getClient().getAdmin(ExpectedState.requireRead(call, name)).checkpointConsumer(call.getLogName(), name,
-        offset);
-    call.sendObject(Results.convertCheckpoint(call.getLogName(), name, offset));
+    TidemarkAdmin admin = call.getClient().getAdmin(ExpectedState.requireRead(call, name));
+    long storedOffset = offset == 0 ? admin.resolveLog(call.getLogName()).resolveOffset(offset) : offset;
+    admin.checkpointConsumer(call.getLogName(), name, offset);
+    call.sendObject(Results.convertCheckpoint(call.getLogName(), name, storedOffset));
   }
 
   private static void rewindConsumer(Call call) {

@@ -2,6 +2,7 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
@@ -132,7 +133,10 @@ public final class LogLookup {
     if (count > 0 && isConfirmed) {
       int partition = Partitions.findIndex(requestedName).orElseThrow();
       return Failure.of(ErrorCode.UNKNOWN_LOG, "log '" + name + "' has no partition " + partition
-          + (partition < count ? " in the catalog until that has a leader" : "; use one in [0, " + (count - 1) + "]"));
+          + (partition < count
+              ? Limits.UNLISTED_PARTITION + "; if a restore has discarded it, remove the other partitions "
+                  + "with 'log delete " + name + "'"
+              : "; use one in [0, " + (count - 1) + "]"));
     }
     return isConfirmed
         ? Failure.of(ErrorCode.UNKNOWN_LOG,

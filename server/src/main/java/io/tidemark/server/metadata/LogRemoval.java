@@ -40,12 +40,16 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
   public CompletableFuture<Catalog> removeLog(LogMetadata log) {
     List<LogMetadata> partitions = metadataLog.getCatalog().listPartitions(log.getName()).stream()
         .filter(partition -> partition.getFirstPartitionId() == log.getFirstPartitionId()).toList();
+    // A partition that a restore has discarded is not listed, and its end is as unknown as that of a lost one.
+    long minEndOffset = partitions.size() < log.descriptor().partitionCount()
+        ? log.descriptor().firstOffset() + Catalog.LOST_RECORD_COUNT
+        : 0;
     return ConcurrentCalls.callEach(partitions.stream().skip(1).toList(), later -> markDeleted(log, later))
         .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::awaitArchiveClosed))
         .thenCompose(_ -> copyLastDecision(log))
         .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::readEndOffset))
         .thenCompose(endOffsets -> metadataLog.appendRecord(
-            new CatalogRecord.LogDeleted(log.getLogId(), endOffsets.stream().reduce(0L, Math::max)),
+            new CatalogRecord.LogDeleted(log.getLogId(), endOffsets.stream().reduce(minEndOffset, Math::max)),
             LogAdministration.STEP_TIMEOUT));
   }
 

@@ -6,12 +6,16 @@ import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.read.RecordChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -53,6 +57,10 @@ final class BacklogCursor implements SubscriptionListener {
   /** The readers of {@link #endOffset}. */
   private final List<Consumer<Boolean>> waiters = new ArrayList<>();
   private @Nullable AsyncSubscription subscription;
+  /** Why no replica supplies {@link #endOffset}, if the readers must be told. The cursor is then closed. */
+  private Optional<Failure> failure = Optional.empty();
+  /** The replicas that have reported an unavailable archive since the last records. */
+  private int archiveFailureCount;
   private int windowBytes;
   private long creditedBytes;
   private long heldBytes;
@@ -91,6 +99,10 @@ final class BacklogCursor implements SubscriptionListener {
 
   boolean containsOffset(long offset) {
     return offset >= getFirstOffset() && offset < endOffset;
+  }
+
+  Optional<Failure> findFailure() {
+    return failure;
   }
 
   boolean isOpen() {
@@ -238,6 +250,7 @@ final class BacklogCursor implements SubscriptionListener {
     receivedBytes += batches.readableBytes();
     bytesPerRecord = (double) batches.readableBytes() / (toOffset - fromOffset);
     endOffset = toOffset;
+    archiveFailureCount = 0;
     if (hasWaiters()) {
       lastUseNanos = client.getEventLoop().getNanoTime();
     }
@@ -246,9 +259,27 @@ final class BacklogCursor implements SubscriptionListener {
   }
 
   @Override
+  public void onSourceFailure(Failure cause) {
+    if (cause.message().contains(Limits.ARCHIVE_WAIT) && ++archiveFailureCount >= log.getLocation().replicas().size()) {
+      reportFailure(cause);
+    }
+  }
+
+  @Override
   public void onFailure(TidemarkException exception) {
+    if (exception.getCode() == ErrorCode.CORRUPT_DATA) {
+      reportFailure(exception.getFailure());
+    } else {
+      closeSubscription();
+      notifyWaiters(false);
+    }
+  }
+
+  private void reportFailure(Failure cause) {
+    failure = Optional.of(cause);
+    lastUseNanos = client.getEventLoop().getNanoTime();
     closeSubscription();
-    notifyWaiters(false);
+    notifyWaiters(true);
   }
 
   private long getFirstOffset() {

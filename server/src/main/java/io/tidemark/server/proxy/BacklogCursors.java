@@ -1,6 +1,7 @@
 package io.tidemark.server.proxy;
 
 import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.server.read.RecordChunk;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -25,6 +26,8 @@ final class BacklogCursors {
   private static final long MIN_IDLE_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long LARGE_IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /** The time that the readers of a failed cursor have to ask for the cause. */
+  private static final long FAILURE_MEMORY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final AsyncClient client;
   /** In the order of their creation. A cursor that is not open has no records. */
@@ -38,7 +41,7 @@ final class BacklogCursors {
 
   /** Implements {@link io.tidemark.server.read.RecordSource#prepareRead} for an offset below the cache. */
   boolean prepareRead(BacklogCursor.Log log, long offset, Consumer<Boolean> onDone) {
-    if (findCursor(log, offset).isPresent()) {
+    if (findCursor(log, offset).isPresent() || findFailure(log, offset).isPresent()) {
       return true;
     }
     BacklogCursor cursor = cursors.stream().filter(other -> other.log.equals(log) && other.getEndOffset() == offset)
@@ -53,6 +56,12 @@ final class BacklogCursors {
   /** Returns retained chunks, the first of which holds {@code offset}, or none if the read was not prepared. */
   List<RecordChunk> readChunks(BacklogCursor.Log log, long offset, int maxBytes) {
     return findCursor(log, offset).map(cursor -> cursor.readChunks(offset, maxBytes)).orElse(List.of());
+  }
+
+  /** Returns why the replicas have just failed to supply {@code offset}. */
+  Optional<Failure> findFailure(BacklogCursor.Log log, long offset) {
+    return cursors.stream().filter(cursor -> cursor.log.equals(log) && cursor.getEndOffset() == offset)
+        .flatMap(cursor -> cursor.findFailure().stream()).findFirst();
   }
 
   void closeCursors(BacklogCursor.Log log) {
@@ -128,6 +137,9 @@ final class BacklogCursors {
   }
 
   private static boolean hasExpired(BacklogCursor cursor) {
+    if (cursor.findFailure().isPresent()) {
+      return cursor.getIdleNanos() > FAILURE_MEMORY_NANOS;
+    }
     if (cursor.hasWaiters()) {
       return cursor.getIdleNanos() > FollowedLog.READ_TIMEOUT.toNanos();
     }

@@ -250,9 +250,14 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
 
   @Override
   public void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead) {
-    completeRead(cache.containsOffset(offset)
+    List<RecordChunk> chunks = cache.containsOffset(offset)
         ? RecordChunk.retainPrefix(cache.getChunksFrom(offset), maxBytes)
-        : context.cursors().readChunks(this, offset, maxBytes), onRead);
+        : context.cursors().readChunks(this, offset, maxBytes);
+    if (chunks.isEmpty() && closeReason == null) {
+      onRead.accept(new ReadResult(chunks, 0, context.cursors().findFailure(this, offset)));
+    } else {
+      completeRead(chunks, onRead);
+    }
   }
 
   @Override
@@ -301,7 +306,7 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
       }
       RecordChunk.releaseAll(chunks);
     };
-    if (closeReason != null || chunks.isEmpty()
+    if (closeReason != null
         || chunks.getLast().endOffset() <= tracker.getReceivedOffset() && tracker.renewStateIfRecent()) {
       deliverChunks.accept(true);
     } else {

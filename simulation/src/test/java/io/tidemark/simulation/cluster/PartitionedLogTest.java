@@ -3,6 +3,7 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
@@ -105,6 +106,25 @@ class PartitionedLogTest extends RestoreScenario {
     commitCommand(consumed, new ConsumerCommand.UnregisterConsumer("billing"));
     cluster.runFor(Duration.ofSeconds(10));
     assertThat(listLogs()).isEmpty();
+  }
+
+  @Test
+  void deletesTheRestAfterARestoreHasDiscardedTheFirstPartition() {
+    startCluster(5, 10);
+    moveLog(resolveLog("tidemark.metadata"), FOUNDER_IDS);
+    backUpNodes(FOUNDER_IDS);
+    List<Response.LogLocation> partitions = createPartitions(3);
+    partitions.forEach(partition -> moveLog(partition, partition.name().endsWith(":0") ? FOUNDER_IDS : JOINED_IDS));
+    appendValue(resolveLog("orders:0"), "discarded");
+    restoreBackups();
+    cluster.pollUntil("the other partitions are listed again", () -> listLogs().size() == 2);
+
+    AsyncClient client = cluster.client.getAsyncClient();
+    assertThatThrownBy(() -> resolveLog("orders:0")).hasMessageContaining("'log delete orders'");
+    awaitResult(client.deleteLog(awaitResult(client.resolveFirstListedPartition("orders", TIMEOUT)), TIMEOUT));
+
+    assertThat(listLogs()).isEmpty();
+    assertThat(createPartitions(3)).allMatch(partition -> partition.firstOffset() > 0);
   }
 
   private List<Response.LogLocation> listLogs() {
