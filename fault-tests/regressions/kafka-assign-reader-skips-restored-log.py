@@ -23,10 +23,17 @@ def check_behavior() -> tuple[bool, str]:
         reader.resume(reader.assignment())
         if IS_CONTROL:
             reader.assign([TopicPartition(LOG, 0, 0)])
-        message = reader.poll(30)
-        require(message is not None, "no record and no error within 30 s")
-        return bool(message.error()) or message.offset() == 0, (
-            f"the first offset after the restore was {message.offset()}; error: {message.error()}")
+        message = reader.poll(60)
+        require(message is not None, "no record and no error within 60 s")
+        if not message.error():
+            return message.offset() == 0, f"the first offset after the restore was {message.offset()}"
+        cluster.call("log", "resume-kafka", LOG)
+        with contextlib.closing(create_kafka_reader(cluster)) as successor:
+            successor.assign([TopicPartition(LOG, 0, 200)])
+            record = successor.poll(60)
+            return record is not None and not record.error() and record.offset() == 200, (
+                f"the reader got {message.error()}; after 'log resume-kafka', a new one got offset "
+                f"{record and record.offset()} with error {record and record.error()}")
 
 
 run_check(check_behavior)

@@ -4,10 +4,12 @@ import static io.tidemark.kafka.Requests.commitOffset;
 import static io.tidemark.kafka.Requests.joinGroup;
 import static io.tidemark.kafka.Requests.sendHeartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.io.IOException;
 import java.util.List;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
@@ -105,6 +107,25 @@ class RewoundMemberTest {
     rewindAndRejoin();
 
     assertThat(commit(10)).isEqualTo(Errors.NONE);
+  }
+
+  /** The retry of kafkajs's commitOffsets() can follow a rejoin, and equals an automatic commit after a replay. */
+  @Test
+  void expectedToFailRefusesAnOldOffsetOfKafkajs() {
+    client = cluster.connectTo(1);
+    JoinGroupRequestData join = Requests.createJoin(group, "", log);
+    byte[] subscription = join.protocols().iterator().next().metadata();
+    join.protocols()
+        .add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("RoundRobinAssigner")
+            .setMetadata(subscription));
+    member = client.call(join);
+    cluster.getAdmin().rewindConsumer(log, group, 0);
+    TestCluster.waitUntil(() -> sendHeartbeat(client, group, member) == Errors.UNKNOWN_MEMBER_ID);
+    member = client.call(join);
+    client.call(Requests.createSync(group, member));
+
+    Errors error = commit(9);
+    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(Errors.NONE)).isInstanceOf(AssertionError.class);
   }
 
   private void joinAs(String softwareName) {
