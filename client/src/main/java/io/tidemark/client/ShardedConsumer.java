@@ -7,6 +7,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -36,6 +38,8 @@ public final class ShardedConsumer implements AutoCloseable {
   private static final long MAX_SKIP_NANOS = TimeUnit.SECONDS.toNanos(1);
   /** How long the first poll of a resumed instance waits for the partitions whose turn it is. */
   private static final long TURN_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+  /** How long a resumed instance waits for a partition's consumers once another partition has answered. */
+  private static final long RESUME_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long MIN_EPOCH_CHECK_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long EPOCH_CHECK_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(10);
 
@@ -46,6 +50,8 @@ public final class ShardedConsumer implements AutoCloseable {
   private final int firstPartition;
   private final int shardsPerPartition;
   private final ShardMembership membership;
+  /** By partition, the suspended positions in those that have not answered. They are suspended again, unread. */
+  private final Map<Integer, List<SuspendedInstance.ShardPosition>> deferredPositions = new TreeMap<>();
   private ShardMembership.Assignment assignment = new ShardMembership.Assignment(0, List.of());
   private Map<Integer, Set<Integer>> assignedByPartition = Map.of();
   private long updateNanos;
@@ -179,6 +185,7 @@ public final class ShardedConsumer implements AutoCloseable {
       member = membership.suspend();
     }
     List<SuspendedInstance.ShardPosition> positions = new ArrayList<>();
+    deferredPositions.values().forEach(positions::addAll);
     for (int index : listShards()) {
       PartitionShards.Shard shard = getShard(index);
       positions.add(new SuspendedInstance.ShardPosition(index, shard.consumer.epoch(),
@@ -238,26 +245,46 @@ public final class ShardedConsumer implements AutoCloseable {
     Map<Integer, List<SuspendedInstance.ShardPosition>> positionsByPartition = positions.stream()
         .filter(position -> position.index() >= 0 && position.index() / shardsPerPartition < partitions.size())
         .collect(Collectors.groupingBy(position -> position.index() / shardsPerPartition));
-    List<Integer> indexes = List.copyOf(positionsByPartition.keySet());
-    List<Response> responses = client.await(ConcurrentCalls.callEach(indexes,
-        index -> client.async.queryLog(partitions.get(index).location, new Query.ListConsumers(), client.timeout)));
+    Map<Integer, Response> responses = listConsumers(positionsByPartition.keySet());
     List<PartitionShards> changed = new ArrayList<>();
-    for (int index = 0; index < indexes.size(); index++) {
-      PartitionShards held = partitions.get(indexes.get(index));
-      Map<String, ConsumerInfo> consumersByName =
-          Failures.castResponse(responses.get(index), ConsumerResponse.ConsumerList.class).consumers().stream()
-              .collect(Collectors.toMap(ConsumerInfo::name, consumer -> consumer));
+    positionsByPartition.forEach((index, partitionPositions) -> {
+      Response response = responses.get(index);
+      if (response == null || response instanceof Failure failure && Failures.isTransient(failure)) {
+        deferredPositions.put(index, partitionPositions);
+        return;
+      }
+      PartitionShards held = partitions.get(index);
+      Map<String, ConsumerInfo> consumersByName = Failures.castResponse(response, ConsumerResponse.ConsumerList.class)
+          .consumers().stream().collect(Collectors.toMap(ConsumerInfo::name, consumer -> consumer));
       boolean isUnchanged = true;
-      for (SuspendedInstance.ShardPosition position : positionsByPartition.getOrDefault(indexes.get(index),
-          List.of())) {
+      for (SuspendedInstance.ShardPosition position : partitionPositions) {
         int shard = position.index() % shardsPerPartition;
         isUnchanged &= held.resumeShard(shard, position, consumersByName.get(held.formatShardName(shard)));
       }
       if (!isUnchanged) {
         changed.add(held);
       }
-    }
+    });
     return changed;
+  }
+
+  /** Omits the partitions that are much slower than the first. Throws if none has answered. */
+  private Map<Integer, Response> listConsumers(Set<Integer> indexes) {
+    Map<Integer, Response> responses = new ConcurrentHashMap<>();
+    CompletableFuture<Response> firstAnswer = new CompletableFuture<>();
+    CompletableFuture<List<Boolean>> allAnswers = ConcurrentCalls.combineResults(indexes.stream()
+        .map(index -> client.async.queryLog(partitions.get(index).location, new Query.ListConsumers(), client.timeout)
+            .exceptionally(Failures::unwrapFailure).thenApply(response -> {
+              responses.put(index, response);
+              return !(response instanceof Failure) && firstAnswer.complete(response);
+            }))
+        .toList());
+    client.await(CompletableFuture.anyOf(firstAnswer, allAnswers));
+    if (!firstAnswer.isDone()) {
+      responses.values().forEach(response -> Failures.castResponse(response, ConsumerResponse.ConsumerList.class));
+    }
+    client.await(allAnswers.completeOnTimeout(List.of(), RESUME_TIMEOUT_NANOS, TimeUnit.NANOSECONDS));
+    return Map.copyOf(responses);
   }
 
   private PartitionShards.Shard getShard(int index) {
@@ -304,7 +331,8 @@ public final class ShardedConsumer implements AutoCloseable {
 
   private void updatePartition(int index) {
     long leaseId = assignment.leaseId();
-    partitions.get(index).updateShards(assignedByPartition.getOrDefault(index, Set.of()),
+    partitions.get(index).updateShards(
+        deferredPositions.containsKey(index) ? Set.of() : assignedByPartition.getOrDefault(index, Set.of()),
         shard -> membership.isAssigned(leaseId, index * shardsPerPartition + shard));
   }
 

@@ -3,6 +3,7 @@ package io.tidemark.client.internal;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -17,9 +18,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Renews the lease of one instance of a consumer on the client's event loop, and keeps its assignment. Thread-safe. */
 public final class ShardMembership {
+  private static final Logger LOGGER = LoggerFactory.getLogger(ShardMembership.class);
   private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
   private static final Duration RENEWAL_TIMEOUT = Duration.ofSeconds(2);
   /** An instance that has not asked for its assignment for this long is blocked, and lets its lease expire. */
@@ -48,6 +52,7 @@ public final class ShardMembership {
   private long lastUseNanos;
   private boolean hasLeft;
   private boolean isSuspended;
+  private boolean hasReportedOutage;
 
   /** The leader of {@code location} assigns the shards. */
   public ShardMembership(AsyncClient client, Response.LogLocation location, String consumerName, int shardCount) {
@@ -154,8 +159,14 @@ public final class ShardMembership {
       firstAssignment.completeExceptionally(TidemarkException.of(refusal));
       return;
     }
+    expireLease();
+    if (response instanceof Failure outage && assignment.shards().isEmpty() && !hasReportedOutage) {
+      hasReportedOutage = true;
+      LOGGER.warn("Consumer {} reads nothing until log {}, which assigns its shards, answers: {}",
+          Names.quote(consumerName), Names.quote(location.name()), outage.message());
+    }
     if (response instanceof ConsumerResponse.ShardAssignment assigned) {
-      expireLease();
+      hasReportedOutage = false;
       leaseStartNanos = sendNanos;
       assignment = new Assignment(assignment.leaseId(), assigned.shards());
       firstAssignment.complete(assigned);

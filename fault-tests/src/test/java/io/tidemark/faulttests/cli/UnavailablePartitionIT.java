@@ -71,10 +71,16 @@ class UnavailablePartitionIT {
 
   @Test
   void instancesReadTheOtherPartitionsAndRemovalWithATokenCanBeRepeated() throws IOException {
-    List.of("indexer", "exporter", "retired")
+    List.of("indexer", "exporter", "retired", "resumed")
         .forEach(name -> admin.registerConsumer("orders", ConsumerRegistration.fromFloor(name)));
+    ReadOptions resumedOptions = ReadOptions.fromCheckpoint("resumed");
     PositionToken token = admin.getPositionToken("orders", "retired");
+    String state = suspendAfterAllRecords(resumedOptions);
     pauseNodes(SECOND_MAJORITY);
+
+    ShardedConsumer resumed = client.joinConsumer("orders", resumedOptions, state, null);
+    assertThat(resumed.listShards()).containsExactly(0);
+    String deferredState = resumed.suspend(Long.MAX_VALUE);
 
     try (ShardedConsumer consumer = client.joinConsumer("orders", "indexer");
         PartitionedReader reader =
@@ -89,6 +95,13 @@ class UnavailablePartitionIT {
       assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(1);
     }
 
+    waitUntil(() -> {
+      try (ShardedConsumer consumer = client.joinConsumer("orders", resumedOptions, deferredState, null)) {
+        return consumer.listShards().contains(1);
+      }
+    });
+    assertThat(admin.listConsumers("orders:1")).filteredOn(consumer -> consumer.name().equals("resumed"))
+        .extracting(ConsumerInfo::checkpointOffset).containsExactly(1L);
     client.getAdmin(token).unregisterConsumer("orders", "retired");
     assertThat(admin.listConsumers("orders:1")).extracting(ConsumerInfo::name).doesNotContain("retired");
   }
@@ -105,6 +118,13 @@ class UnavailablePartitionIT {
     // The consumer's declaration would arrive later, and hold the floor again.
     assertThatThrownBy(() -> shortTimeoutClient.getAdmin().evictConsumer("orders:1", "billing", "test"))
         .isInstanceOf(TidemarkException.class);
+  }
+
+  private static String suspendAfterAllRecords(ReadOptions options) {
+    ShardedConsumer consumer = client.joinConsumer("orders", options);
+    assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
+    assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
+    return consumer.suspend(Long.MAX_VALUE);
   }
 
   private void pauseNodes(List<Integer> nodeIds) throws IOException {
