@@ -20,18 +20,20 @@ import java.util.stream.Stream;
 /**
  * A prepared restore. Creating a log with these settings and this first offset completes it, and copies no record.
  *
- * @param lostSnapshots the stored snapshots that the archive lacks, which the restored log omits
+ * @param lostSnapshots the stored snapshots that are missing or damaged, which the restored log omits
  * @param evictedConsumers the consumers that needed records which a later cut has deleted from the archive
+ * @param lostDecisionCount the number of the oldest decisions that it omits, up to a missing or damaged page
  */
 public record ArchiveRestore(Map<String, String> settings, long firstOffset, long endOffset,
-    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers) {
+    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers, long lostDecisionCount) {
   /**
    * Stores a {@link RestorePoint} at the last entry of {@code source} that ends at or before {@code toOffset}. Blocks.
    *
+   * @param changes the settings that replace archived ones
    * @param attemptId a random number
    */
   public static ArchiveRestore prepareRestore(ArchiveReader reader, ArchiveKeys source, long toOffset,
-      PendingRestore request, long attemptId) {
+      PendingRestore request, Map<String, String> changes, long attemptId) {
     ObjectStore store = reader.getStore();
     long timeMillis = System.currentTimeMillis();
     // The source may still run, and must delete nothing between the read of its manifest and the final pin.
@@ -41,6 +43,7 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       ArchiveRestore restore =
           storePoint(reader, reader.findManifest(source).orElseThrow(
               () -> new IllegalArgumentException("instance " + source.instance() + " was retired")), toOffset, request,
+              changes,
               attemptId, timeMillis);
       if (ArchiveReader.awaitResult(ArchiveException.recoverMissing(store.readObject(temporaryKey, 0, 1))).isEmpty()) {
         removeOrigin(reader, restore.settings);
@@ -71,7 +74,7 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
   }
 
   private static ArchiveRestore storePoint(ArchiveReader reader, Manifest manifest, long toOffset,
-      PendingRestore request, long attemptId, long timeMillis) {
+      PendingRestore request, Map<String, String> changes, long attemptId, long timeMillis) {
     ObjectStore store = reader.getStore();
     ArchiveKeys source = manifest.keys();
     if (toOffset < manifest.floorOffset()) {
@@ -93,11 +96,17 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       throw new IllegalArgumentException("the last entry boundary at or before offset " + toOffset + " is "
           + tail.getEndOffset() + ", below the archive's floor " + floorOffset);
     }
+    var blobs = new InstanceBlobs(store, source);
     List<SnapshotInfo> lostSnapshots = replay.listStoredSnapshots().stream()
-        .filter(snapshot -> isMissing(new ArchivedBlob(store, source.formatSnapshotKey(snapshot)))).toList();
+        .filter(snapshot -> !blobs.hasSnapshot(snapshot)).toList();
     var restore = new PendingRestore(request.actor(), "restored from instance " + source.instance() + " of "
         + store.getUri() + " at offset " + tail.getEndOffset() + ": " + request.reason());
-    restore.prepareState(retention, roots, lostSnapshots);
+    restore.prepareState(retention, roots, lostSnapshots, manifest.descriptor().logId());
+    long lostDecisionCount =
+        restore.dropDecisionPages(retention, tail, blobs.findFirstIntactPage(retention.getDecisions()), timeMillis);
+    if (!changes.isEmpty()) {
+      restore.updateSettings(retention, tail, changes, timeMillis);
+    }
     List<String> alreadyEvicted = retention.listEvictedConsumerNames();
     restore.raiseFloor(retention, tail, floorOffset, timeMillis);
     String key = Pins.formatKey(source, roots, attemptId);
@@ -108,7 +117,8 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     Map<String, String> settings = retention.getSettings().toMap();
     settings.putAll(Map.of("archive-uri", store.getUri(), "archive-origin", key));
     return new ArchiveRestore(settings, firstOffset, tail.getEndOffset(), lostSnapshots,
-        retention.listEvictedConsumerNames().stream().filter(name -> !alreadyEvicted.contains(name)).toList());
+        retention.listEvictedConsumerNames().stream().filter(name -> !alreadyEvicted.contains(name)).toList(),
+        lostDecisionCount);
   }
 
   /** Replaces a subtree that extends beyond {@code tail} by its children, so that the pin protects no later object. */
@@ -121,17 +131,5 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       IndexNode node = IndexNode.CODEC.decode(ArchiveReader.awaitResult(SliceCache.loadSlice(store, root.slice())));
       return limitRoots(store, node.children(), tail).stream();
     }).toList();
-  }
-
-  private static boolean isMissing(ArchivedBlob blob) {
-    try {
-      ArchiveReader.awaitResult(blob.readBytes(0, 1));
-      return false;
-    } catch (ArchiveException e) {
-      if (e.getKind() != ArchiveException.Kind.MISSING) {
-        throw e;
-      }
-      return true;
-    }
   }
 }

@@ -4,12 +4,8 @@ import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.retention.DecisionLog;
-import io.tidemark.protocol.Checksums;
-import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.SnapshotInfo;
-import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.List;
 
 /** Reads everything that a reader or a restore of one instance needs, and checks its checksums and its order. */
@@ -45,7 +41,7 @@ public final class ArchiveVerifier {
     ArchiveReplay replay = new ArchiveReplay(reader, manifest, Long.MAX_VALUE);
     List<SnapshotInfo> snapshots = replay.listStoredSnapshots().stream()
         .filter(snapshot -> manifest.snapshotIds().contains(snapshot.snapshotId())).toList();
-    snapshots.forEach(this::verifySnapshot);
+    snapshots.forEach(new InstanceBlobs(reader.getStore(), keys)::verifySnapshot);
     return new Report(keys.logName(), keys.instance(), manifest.floorOffset(), tail.getEndOffset(),
         tail.bytePosition() - start.bytePosition(), snapshots.size(),
         replay.listStoredSnapshots().stream().map(SnapshotInfo::snapshotId)
@@ -61,31 +57,14 @@ public final class ArchiveVerifier {
     tail = header.getTailAfter();
   }
 
-  private void verifySnapshot(SnapshotInfo snapshot) {
-    ArchivedBlob blob = new ArchivedBlob(reader.getStore(), keys.formatSnapshotKey(snapshot));
-    MessageDigest digest = Checksums.createSha256();
-    for (long position = 0; position <= snapshot.sizeBytes(); position += ArchivedBlob.PART_BYTES) {
-      digest.update(ArchiveReader.awaitResult(blob.readBytes(position, ArchivedBlob.PART_BYTES)));
-    }
-    requireIntact(HexFormat.of().formatHex(digest.digest()).equalsIgnoreCase(snapshot.sha256()), blob.key(),
-        "its SHA-256 does not match");
-  }
-
   /** Follows the hash chain from the state back through the pages, and returns the number of decisions. */
   private long verifyDecisions(DecisionLog decisions) {
     String hash = decisions.getLastSealedHash();
     long decisionCount = decisions.listRecent().size();
     for (long pageIndex = decisions.getNextPageIndex() - 1; pageIndex >= decisions.getFirstPageIndex(); pageIndex--) {
-      ArchivedBlob blob = new ArchivedBlob(reader.getStore(), keys.formatDecisionKey(pageIndex, hash));
-      try {
-        List<Decision> page =
-            DecisionLog.decodePage(pageIndex, ArchiveReader.awaitResult(blob.readBytes(0, ArchivedBlob.PART_BYTES)));
-        requireIntact(page.getLast().hash().equals(hash), blob.key(), "it is not part of the hash chain");
-        hash = page.getFirst().previousHash();
-        decisionCount += page.size();
-      } catch (MalformedDataException e) {
-        requireIntact(false, blob.key(), String.valueOf(e.getMessage()));
-      }
+      List<Decision> page = new InstanceBlobs(reader.getStore(), keys).readPage(pageIndex, hash);
+      hash = page.getFirst().previousHash();
+      decisionCount += page.size();
     }
     return decisionCount;
   }

@@ -59,6 +59,13 @@ public final class InstanceSelector {
         .mapToObj(index -> selectPartition(first, Partitions.formatName(logName, index), index))).toList();
   }
 
+  /** Returns {@code first}, and the selected instances of the later partitions of its log name. */
+  public Stream<Manifest> streamPartitions(Manifest first) {
+    String logName = Partitions.getLogName(first.keys().logName());
+    return Stream.concat(Stream.of(first), IntStream.range(1, first.descriptor().partitionCount()).boxed()
+        .flatMap(index -> listManifests(Partitions.formatName(logName, index)).stream()));
+  }
+
   /** Unless they are named, later partitions follow the first one to its site, but not into a replaced history. */
   private Manifest selectPartition(Manifest first, String name, int index) {
     List<Manifest> all = listAllManifests(name).stream()

@@ -100,7 +100,7 @@ final class PartitionShards {
     this.location = location;
     this.onReady = onReady;
     client = context.client();
-    history = new ReadHistory(client, location, context.options().createSpec(location, 0, client.timeout), onReady);
+    history = new ReadHistory(client, location, context.options().createSpec(client, location, 0), onReady);
   }
 
   /** Continues a shard at its position, unless {@code consumer} shows that it was opened or moved since. */
@@ -338,7 +338,7 @@ final class PartitionShards {
     Shard lowest = Collections.min(shards.values(), Comparator.comparingLong(shard -> shard.nextOffset));
     RecordFilter filter = context.firstFilter().map(first -> first.withShards(shards.keySet(), first.shardCount()))
         .orElse(lowest.consumer.filter());
-    SubscriptionSpec spec = context.options().createSpec(location, lowest.nextOffset, client.timeout)
+    SubscriptionSpec spec = context.options().createSpec(client, location, lowest.nextOffset)
         .withLeaderEpochId(lowest.leaderEpochId).withFilter(filter);
     subscription = LogReader.openAsync(client, location, spec, 0, null, context.memory(), unused -> {});
     subscription.whenComplete((opened, error) -> onReady.run());

@@ -145,7 +145,7 @@ final class ProjectionState {
     OpenedConsumer consumer = Objects.requireNonNull(opened);
     BlockingClient calls = client.getBlockingClient();
     SubscriptionSpec spec = ReadOptions.fromCheckpoint(options.consumerName()).follow(follow)
-        .createSpec(consumer.location(), nextOffset, calls.timeout).withFilter(filter)
+        .createSpec(calls, consumer.location(), nextOffset).withFilter(filter)
         .withLeaderEpochId(history.getLeaderEpochId());
     return client.openReader(consumer.location(), spec, consumer.info().epoch(), null);
   }

@@ -13,7 +13,6 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.RecordFilter;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -137,10 +136,12 @@ public final class ReadOptions {
     return consumerName;
   }
 
-  SubscriptionSpec createSpec(Response.LogLocation location, long startOffset, Duration timeout) {
-    SubscriptionSpec spec = new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, timeout)
+  SubscriptionSpec createSpec(BlockingClient client, Response.LogLocation location, long startOffset) {
+    SubscriptionSpec spec = new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, client.timeout)
         .withProxy(Optional.ofNullable(proxy)).withFilter(filter);
-    if (token != null && !token.matchesLog(location.logId())) {
+    // A restored log has the leader epoch ids of its restored records, so it verifies the token like one of its own.
+    if (token != null && !token.matchesLog(location.logId())
+        && client.queryVersion(location).formerLogIds().stream().noneMatch(token::matchesLog)) {
       throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(location.name()) + " is not the one"
           + " that was read: it was created again. Discard what was built from its records, and read it again");
     }
@@ -170,7 +171,7 @@ public final class ReadOptions {
       consumerEpoch = filter.matchesAll() || filter.equals(registeredFilter) ? start.readEpoch() : 0;
     }
     SubscriptionSpec spec =
-        createSpec(location, startOffset, client.timeout).withFilter(filter.matchesAll() ? registeredFilter : filter);
+        createSpec(client, location, startOffset).withFilter(filter.matchesAll() ? registeredFilter : filter);
     boolean isBareOffset = fromOffset > 0 && spec.leaderEpochId() == 0 && !PositionToken.ANY.equals(token);
     return LogReader.open(client, location, isBareOffset ? spec.withBareOffset() : spec, consumerEpoch, search, memory,
         onClose);

@@ -105,6 +105,11 @@ public final class TidemarkAdmin {
     return createPartitionedLog(logName, partitionCount, settings, Optional.empty());
   }
 
+  /** Has the next log of that name start at or above {@code endOffset}, as if one had been deleted at that offset. */
+  public void reserveOffsets(String logName, long endOffset) {
+    client.await(client.async.callAnyNode(new NodeRequest.ReserveOffsets(logName, endOffset), client.timeout));
+  }
+
   /** Returns the number of partitions, or 0 if {@code logName} is that of an unpartitioned log or of one partition. */
   public int getPartitionCount(String logName) {
     Response.LogLocation first = client.resolveFirstPartition(logName, false);

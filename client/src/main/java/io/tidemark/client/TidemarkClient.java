@@ -171,7 +171,7 @@ public final class TidemarkClient implements AutoCloseable {
       deferred.recordOpening(location, consumer.getInfo());
     };
     PartitionedReader opened = PartitionedReader.open(client, logName, (reader, location) -> {
-      if (options.createSpec(location, 0, client.timeout).follow()) {
+      if (options.createSpec(client, location, 0).follow()) {
         deferred.openOrDefer(location, partition -> openPartition.accept(reader, partition));
       } else {
         openPartition.accept(reader, location);
@@ -213,7 +213,7 @@ public final class TidemarkClient implements AutoCloseable {
   private LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options,
       @Nullable ReadMemory memory) {
     SubscriptionSpec spec =
-        options.createSpec(location, consumer.checkpointOffset(), client.timeout).withFilter(consumer.filter());
+        options.createSpec(client, location, consumer.checkpointOffset()).withFilter(consumer.filter());
     LogReader reader = openReader(location, spec, consumer.epoch(), memory);
     return new LogConsumer(client, consumer, reader, new CheckpointWriter(client.async, location, consumer));
   }

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.AppendSession;
+import io.tidemark.client.LogReader;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.outbox.Outbox;
 import io.tidemark.client.outbox.OutboxRunner;
 import io.tidemark.client.outbox.PostgresOutbox;
 import io.tidemark.examples.payments.Payments;
+import io.tidemark.examples.payments.RevenueProjection;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -150,6 +154,29 @@ class PaymentsTest {
       }
 
       assertThat(entrySizes).containsExactly(600, 600, 1000, 100, 8, 1);
+    }
+  }
+
+  @Test
+  void deletesOnlyTheRevenueOfRecordsThatTheLogLacks() throws SQLException {
+    String logName = cluster.createLog();
+    try (AppendSession session = cluster.client.openSession(logName, "shop")) {
+      session.append(0, null, new byte[1]);
+    }
+    try (LogReader reader = cluster.client.openReader(logName, ReadOptions.fromOffset(1));
+        Connection database = postgres.openConnection();
+        Statement statement = database.createStatement()) {
+      String history = reader.getHistory();
+      statement.execute(RevenueProjection.CREATE_TABLE.replace("TABLE", "TEMPORARY TABLE"));
+      statement.execute("INSERT INTO revenue VALUES (0, 1, 1, '%s'), (1, 10, 2, '%<s'), (2, 100, 1, '%s')"
+          .formatted(history, history.replaceFirst("-.*", "-0000000000000001")));
+
+      RevenueProjection.deleteDivergedRows(cluster.client, logName, database);
+
+      try (ResultSet sum = statement.executeQuery("SELECT sum(cents) FROM revenue")) {
+        assertThat(sum.next()).isTrue();
+        assertThat(sum.getLong(1)).isOne();
+      }
     }
   }
 

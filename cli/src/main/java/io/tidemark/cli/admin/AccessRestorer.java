@@ -14,6 +14,7 @@ import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Quota;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -52,25 +53,41 @@ final class AccessRestorer {
     restore.recordRestoredAccess(selection.current());
   }
 
-  /** Restores the grants on one log, each limited to that log, unless the cluster has the grant itself. */
-  void restoreLogAccess(Manifest manifest) {
+  /**
+   * Restores the grants on one log, each limited to that log, unless the cluster has the grant itself. They precede
+   * {@code createLog}, because a restore cannot be repeated once the log exists, and are revoked if it is refused.
+   */
+  void restoreLogAccess(Manifest manifest, Runnable createLog) {
     AccessRestore.Selection selection = restore.selectAccess(List.of(manifest));
     if (selection.archived().grants().isEmpty()) {
+      createLog.run();
       return;
     }
     printTime(selection);
     String logName = Partitions.getLogName(manifest.keys().logName());
     UnaryOperator<Grant> limitToLog = grant -> new Grant(grant.user(), grant.right(), logName, grant.consumerPattern());
-    restoreGrants(selection, admin.listAccess(), restore.listRestoredAccess(), limitToLog);
+    List<Grant> added = restoreGrants(selection, admin.listAccess(), restore.listRestoredAccess(), limitToLog);
+    try {
+      createLog.run();
+    } catch (RuntimeException e) {
+      if (RestoreCommands.isRefusal(e)) {
+        added.forEach(admin::removeGrant);
+        added.forEach(grant -> printOmission(describeGrant(grant), "the log was not restored"));
+      }
+      throw e;
+    }
     restore.recordRestoredAccess(
         new ArchivedAccess(selection.current().grants().stream().map(limitToLog).toList(), List.of(), List.of()));
   }
 
-  private void restoreGrants(AccessRestore.Selection selection, AccessList existing, List<ArchivedAccess> earlier,
+  /** Returns the grants that it has added. */
+  private List<Grant> restoreGrants(AccessRestore.Selection selection, AccessList existing,
+      List<ArchivedAccess> earlier,
       UnaryOperator<Grant> limitGrant) {
     Set<Grant> existingGrants = Set.copyOf(existing.grants());
     Set<Grant> currentGrants = Set.copyOf(selection.current().grants());
     Set<Grant> earlierGrants = earlier.stream().flatMap(access -> access.grants().stream()).collect(Collectors.toSet());
+    List<Grant> added = new ArrayList<>();
     for (Grant archived : selection.archived().grants()) {
       Grant grant = limitGrant.apply(archived);
       if (existingGrants.contains(archived) || existingGrants.contains(grant)) {
@@ -83,8 +100,10 @@ final class AccessRestorer {
       } else {
         admin.addGrant(grant);
         output.printNotice("Restored " + describeGrant(grant) + ".");
+        added.add(grant);
       }
     }
+    return added;
   }
 
   private void restoreQuotas(AccessRestore.Selection selection, AccessList existing, List<ArchivedAccess> earlier) {

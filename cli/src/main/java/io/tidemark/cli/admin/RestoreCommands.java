@@ -6,6 +6,7 @@ import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
 import io.tidemark.cli.command.CommandFailure;
@@ -23,6 +24,7 @@ import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.server.catalog.Catalog;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -34,6 +36,7 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 
 /** {@code tidemark log restore} and {@code tidemark cluster restore}. */
@@ -43,6 +46,14 @@ public final class RestoreCommands {
       ErrorCode.DISK_FULL, ErrorCode.LIMIT_EXCEEDED, ErrorCode.ACCESS_DENIED, ErrorCode.UNSUPPORTED_VERSION);
 
   private RestoreCommands() {}
+
+  /** Returns whether a restore that failed with {@code error} has certainly created no log. */
+  static boolean isRefusal(RuntimeException error) {
+    return error instanceof TidemarkException failure
+        ? REFUSAL_CODES.contains(failure.getCode())
+        : error instanceof IllegalArgumentException || error instanceof ArchiveException
+            || error instanceof ParameterException;
+  }
 
   /** Prepares each restore in the archive, and completes it by creating the log. */
   abstract static class RestoreCommand extends ClientCommand {
@@ -87,7 +98,7 @@ public final class RestoreCommands {
       boolean isRequested = false;
       try {
         manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), toOffset,
-            request, attemptId)));
+            request, settings, attemptId)));
         (descriptor.partitionCount() == 0
             ? restores.getFirst().settings()
             : ArchiveRestore.combinePartitions(reader, logName, restores, attemptId)).forEach(settings::putIfAbsent);
@@ -100,7 +111,7 @@ public final class RestoreCommands {
         }
         return restores;
       } catch (RuntimeException e) {
-        if (!isRequested || e instanceof TidemarkException failure && REFUSAL_CODES.contains(failure.getCode())) {
+        if (!isRequested || isRefusal(e)) {
           restores.forEach(restore -> ArchiveRestore.removeOrigin(reader, restore.settings()));
           if (isRequested) {
             ArchiveRestore.removeOrigin(reader, settings);
@@ -114,10 +125,14 @@ public final class RestoreCommands {
       getOutput().printResult(
           Results.createLogResult(source.logName()).put("restored", true).put("instance", source.instance())
               .put("end_offset", restore.endOffset()).put("lost_snapshots", restore.lostSnapshots())
-              .put("evicted_consumers", restore.evictedConsumers()),
+              .put("evicted_consumers", restore.evictedConsumers())
+              .put("lost_decision_count", restore.lostDecisionCount()),
           "Restored log " + source.logName() + " up to offset " + restore.endOffset() + "." + restore.lostSnapshots()
-              .stream().map(lost -> "\nThe archive lacks " + Formats.describeSnapshot(lost) + ".")
+              .stream().map(lost -> "\nThe archive has no intact copy of " + Formats.describeSnapshot(lost) + ".")
               .collect(Collectors.joining())
+              + (restore.lostDecisionCount() == 0 ? ""
+                  : "\nOmitted the oldest " + restore.lostDecisionCount()
+                      + " decisions, up to a missing or damaged page.")
               + restore.evictedConsumers().stream()
                   .map(name -> "\nEvicted consumer " + name + ", whose records a later cut has deleted.")
                   .collect(Collectors.joining()));
@@ -149,8 +164,8 @@ public final class RestoreCommands {
       archive.useArchive(reader -> {
         List<Manifest> manifests =
             archive.createSelector(reader).selectPartitions(Names.requireValidLogName("log name", logName));
-        restoreLog(client, reader, manifests, toOffset);
-        new AccessRestorer(client, reader, getOutput()).restoreLogAccess(manifests.getFirst());
+        new AccessRestorer(client, reader, getOutput()).restoreLogAccess(manifests.getFirst(),
+            () -> restoreLog(client, reader, manifests, toOffset));
       });
     }
   }
@@ -163,7 +178,7 @@ public final class RestoreCommands {
     protected void run(TidemarkClient client) {
       archive.useArchive(reader -> {
         var damagedLogs = new DamagedLogs(getOutput());
-        List<List<Manifest>> logs = selectLogs(listExistingNames(client), reader, damagedLogs);
+        List<List<Manifest>> logs = selectLogs(client, reader, damagedLogs);
         // A repetition skips the logs that exist, so their grants and tokens come first.
         new AccessRestorer(client, reader, getOutput()).restoreSiteAccess(logs.stream().map(List::getFirst).toList());
         for (List<Manifest> manifests : logs) {
@@ -174,8 +189,9 @@ public final class RestoreCommands {
       });
     }
 
-    /** Returns the manifests of each log's partitions, and prints the logs that it omits. */
-    private List<List<Manifest>> selectLogs(Set<String> existingNames, ArchiveReader reader, DamagedLogs damagedLogs) {
+    /** Returns the manifests of each log's partitions. It prints the logs that it omits, and reserves their offsets. */
+    private List<List<Manifest>> selectLogs(TidemarkClient client, ArchiveReader reader, DamagedLogs damagedLogs) {
+      Set<String> existingNames = listExistingNames(client);
       InstanceSelector selector = archive.createSelector(reader);
       Set<String> names = new LinkedHashSet<>();
       for (String storedName : reader.listLogNames()) {
@@ -193,12 +209,20 @@ public final class RestoreCommands {
               "Skipped log " + name + ", which exists.");
         } else if (!candidates.isEmpty()
             && candidates.stream().allMatch(manifest -> reader.isClosed(manifest) && !selector.isNamed(manifest))) {
+          client.getAdmin().reserveOffsets(name, computeEndOffset(selector, candidates));
           printClosedLog(name, candidates.stream().allMatch(Manifest::deleted));
         } else {
           logs.add(selector.selectPartitions(name));
         }
       }));
       return logs;
+    }
+
+    /** The end of a log that went on without its archive is unknown, like that of one whose replicas are all lost. */
+    private static long computeEndOffset(InstanceSelector selector, List<Manifest> closed) {
+      long endOffset = closed.stream().flatMap(selector::streamPartitions)
+          .mapToLong(manifest -> manifest.getRange().endOffset()).max().orElseThrow();
+      return endOffset + (closed.stream().allMatch(Manifest::deleted) ? 0 : Catalog.LOST_RECORD_COUNT);
     }
 
     private void printClosedLog(String name, boolean isDeleted) {

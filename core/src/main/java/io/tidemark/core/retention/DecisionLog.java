@@ -136,8 +136,12 @@ public final class DecisionLog {
         && pageBytes <= Math.max(MIN_PAGE_LIMIT_BYTES, budget.getPageBytes())) {
       return false;
     }
-    pageBytes -= pageBytes / pageCount * expiredCount;
-    firstPageIndex += expiredCount;
+    removeOldestPages(expiredCount);
     return true;
+  }
+
+  void removeOldestPages(long removedCount) {
+    pageBytes -= pageBytes / (nextPageIndex - firstPageIndex) * removedCount;
+    firstPageIndex += removedCount;
   }
 }

@@ -45,7 +45,7 @@ final class RetentionData {
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
       long extraUploadBytes, boolean unusedFlag, long epochBase, Optional<ArchiveState> archive,
       Optional<PendingRestore> pendingRestore, ConsumerDeclarations.Image declarations,
-      Optional<KafkaReads.Image> kafkaReads) {}
+      Optional<KafkaReads.Image> kafkaReads, List<Long> formerLogIds) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -80,6 +80,8 @@ final class RetentionData {
   Optional<Refusal> refusal;
   Optional<ArchiveState> archive;
   Optional<PendingRestore> pendingRestore;
+  /** The logs from whose archives this one was restored, oldest first. No entry reads or changes them. */
+  List<Long> formerLogIds;
   /** Not replicated: the budget for which an append or upload has lately waited on this leader, or 0. */
   long requestedBudgetBytes;
 
@@ -103,6 +105,7 @@ final class RetentionData {
     floorOffset = image.floorOffset();
     archive = image.archive();
     pendingRestore = image.pendingRestore();
+    formerLogIds = image.formerLogIds();
     budget = pendingRestore.isPresent()
         ? new Budget(descriptor.initialBudgetBytes(), descriptor.initialSettings())
         : new Budget(image.budgetBytes(), image.settings());
@@ -122,7 +125,7 @@ final class RetentionData {
             FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0,
             Optional.of(ArchiveState.createEmpty(0, descriptor.firstOffset()))
                 .filter(_ -> !descriptor.initialSettings().archiveUri().isEmpty()),
-            Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty()));
+            Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty(), List.of()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -134,7 +137,7 @@ final class RetentionData {
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
         new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore,
-        declarations.createImage(), kafkaReads.createImage());
+        declarations.createImage(), kafkaReads.createImage(), formerLogIds);
     return () -> CODEC.encode(image);
   }
 

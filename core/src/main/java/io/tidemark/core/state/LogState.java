@@ -88,7 +88,7 @@ public final class LogState implements StateMachine {
 
   public LogVersion getVersion(long endOffset) {
     return new LogVersion(history.findLeaderEpochId(endOffset), preconditions.getSettingsEpoch(),
-        history.findRestoredEndOffset());
+        history.findRestoredEndOffset(), PendingRestore.listFormerLogIds(retention));
   }
 
   /** Answers {@link Query.FindStart}. */

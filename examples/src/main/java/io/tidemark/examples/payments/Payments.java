@@ -66,11 +66,16 @@ public final class Payments {
       switch (arguments[2]) {
         case "setup" -> createLogAndTables(client, database);
         case "pay" -> payOrder(database, arguments[3], Long.parseLong(arguments[4]));
-        default -> new ShardedProjectionRunner(client,
-            ProjectionOptions.of(LOG_NAME, CONSUMER_NAME, "revenue-v1").withSnapshotInterval(Duration.ofSeconds(5)),
-            shard -> new RevenueProjection(database, shard)).run();
+        default -> projectRevenue(client, database);
       }
     }
+  }
+
+  private static void projectRevenue(TidemarkClient client, Connection database) throws SQLException {
+    RevenueProjection.deleteDivergedRows(client, LOG_NAME, database);
+    new ShardedProjectionRunner(client,
+        ProjectionOptions.of(LOG_NAME, CONSUMER_NAME, "revenue-v1").withSnapshotInterval(Duration.ofSeconds(5)),
+        shard -> new RevenueProjection(database, shard)).run();
   }
 
   private static void createLogAndTables(TidemarkClient client, Connection database) throws SQLException {

@@ -26,6 +26,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -53,10 +54,13 @@ class ArchiveIT {
   void outboxAndProjectionContinueExactlyOnceAfterAllDisksAreLost(@TempDir Path directory) throws IOException {
     String uri = directory.toUri().toString();
     String options = "--set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort();
+    String keptToken;
     String lostToken;
     try (var original = new TestCluster(options)) {
       fillLog(original, uri);
       assertThat(runProjection(original, "ledger").recordCount).isEqualTo(RECORD_COUNT);
+      keptToken = original.runCommand("read orders --json --from", RECORD_COUNT - 1).expectObject()
+          .path("position_token").asString();
       relayOutbox(original, RECORD_COUNT + 100);
       awaitArchive(original);
       original.getClient().getAdmin().updateSettings(LOG_NAME, Map.of("archive-interval", "1h", "max-bytes", "256MiB"));
@@ -79,6 +83,8 @@ class ArchiveIT {
       assertThat(runProjection(restored, "ledger-v2").recordCount).isEqualTo(3 * RECORD_COUNT);
       restored.runCommand("read orders --json --from", LOST_END_OFFSET, "--position-token", lostToken)
           .expectError("HISTORY_DIVERGED");
+      assertThat(restored.runCommand("read orders --json --limit 1 --from", RECORD_COUNT, "--position-token", keptToken)
+          .expectObject().path("offset").asInt()).isEqualTo(RECORD_COUNT);
       assertThat(restored.runCommand("retention decisions orders --json").expectSuccess())
           .contains("at offset " + endOffset + ": fire");
       restored.runCommand("log restore orders --json --reason again --uri", uri).expectError("LOG_EXISTS");
@@ -149,6 +155,12 @@ class ArchiveIT {
     }
 
     try (var restored = new TestCluster(options)) {
+      restored.runCommand("log restore orders --json --reason fire --set max-bytes=1TiB --uri", uri)
+          .expectError("DISK_FULL", "LIMIT_EXCEEDED");
+      assertThat(restored.runCommand("access list --json").expectObjects()).isEmpty();
+      try (Stream<Path> paths = Files.walk(directory)) {
+        assertThat(paths).noneMatch(path -> path.getParent().endsWith("restores"));
+      }
       assertThat(restored.runCommand("log restore orders --json --reason fire --uri", uri).expectObjects()).hasSize(2);
 
       assertThat(restored.runCommand("read orders").expectSuccess().lines()).hasSize(5).hasSameElementsAs(records);
@@ -217,6 +229,43 @@ class ArchiveIT {
       cluster.runCommand("log restore orders --reason mistake --uri", uri).expectSuccess();
       relayOutbox(cluster, 20);
       assertThat(runProjection(cluster, "ledger").recordCount).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void restoredSiteReusesNoOffsetOfADeletedLogAndAsksWhetherADrillIsMeant(@TempDir Path directory) throws IOException {
+    String uri = directory.toUri().toString();
+    String options = "--nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort();
+    String restoreCommand = "cluster restore --json --reason test --uri " + uri;
+    try (var original = new TestCluster(options)) {
+      for (String name : List.of(LOG_NAME, "deleted", "detached")) {
+        original.getClient().getAdmin().createLog(name, Map.of("archive-uri", uri, "archive-interval", "100ms"));
+        original.runCommand("a\nb\n".getBytes(UTF_8), "append " + name).expectSuccess();
+        awaitArchive(original, name);
+      }
+      original.getClient().getAdmin().updateSettings("detached", Map.of("archive-uri", ""));
+      original.getClient().getAdmin().deleteLog("deleted");
+      try (var stores = new ObjectStores(new S3Options("", "", "", ""))) {
+        var reader = new ArchiveReader(stores.openStore(uri));
+        waitUntil(() -> reader.isClosed(reader.selectManifest("detached", "")));
+      }
+    }
+    String instance;
+    try (var drill = new TestCluster(options)) {
+      instance = drill.runCommand(restoreCommand).expectObjects().getLast().path("instance").asString();
+      drill.runCommand("test\n".getBytes(UTF_8), "append orders").expectSuccess();
+      awaitArchive(drill);
+    }
+
+    try (var restored = new TestCluster(options)) {
+      assertThat(restored.runCommand(restoreCommand).parseLines().getLast().path("message").asString())
+          .contains("--instance", instance);
+      restored.runCommand(restoreCommand, "--instance", instance.replaceFirst("-\\d+-\\d+$", "")).expectSuccess();
+
+      assertThat(restored.getClient().getAdmin().listLogs()).hasSize(1);
+      assertThat(restored.runCommand("read orders --json").expectObjects()).hasSize(2);
+      assertThat(restored.getClient().getAdmin().createLog("deleted").firstOffset()).isEqualTo(2);
+      assertThat(restored.getClient().getAdmin().createLog("detached").firstOffset()).isGreaterThan(1L << 40);
     }
   }
 

@@ -108,6 +108,13 @@ public sealed interface NodeRequest extends Message {
   }
 
   /**
+   * Has the next log of {@code name} start at or above {@code endOffset}, as after a deletion. Repeating it changes
+   * nothing. Needs format 4. Answered with {@link Response.Done}.
+   */
+  @WireTag(234)
+  record ReserveOffsets(String name, long endOffset) implements NodeRequest {}
+
+  /**
    * Deletes a log, or all partitions of one if {@code logId} is the first. Answered with {@link Response.Done}, also if
    * the log is already deleted. {@code firstIndex} is the log's own.
    */

@@ -1,5 +1,6 @@
 package io.tidemark.protocol.model;
 
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -9,5 +10,12 @@ import java.util.Optional;
  * @param settingsEpoch changes with every update of the settings; 0 before the first in format 3
  * @param restoredEndOffset the lowest end to which the log is known to have been restored. A higher offset is ambiguous
  *        without a leader epoch id
+ * @param formerLogIds the logs from whose archives this one was restored, and whose leader epoch ids it has
  */
-public record LogVersion(long endLeaderEpochId, long settingsEpoch, Optional<Long> restoredEndOffset) {}
+public record LogVersion(long endLeaderEpochId, long settingsEpoch, Optional<Long> restoredEndOffset,
+    List<Long> formerLogIds) {
+  /** Describes a log that was not restored from an archive. */
+  public LogVersion(long endLeaderEpochId, long settingsEpoch, Optional<Long> restoredEndOffset) {
+    this(endLeaderEpochId, settingsEpoch, restoredEndOffset, List.of());
+  }
+}

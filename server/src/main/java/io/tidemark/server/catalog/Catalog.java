@@ -255,6 +255,8 @@ public final class Catalog {
             removeLog(log.getLogId());
             changes.logIds().add(log.getLogId());
           });
+      case CatalogRecord.OffsetsReserved reservation ->
+          endOffsetsByName.merge(reservation.name(), reservation.endOffset(), Math::max);
       case CatalogRecord.LogIdReserved _ -> {
         // It is counted above.
       }

@@ -66,6 +66,10 @@ public sealed interface CatalogRecord {
   @WireTag(136)
   record LogUnlisted(long logId) implements CatalogRecord {}
 
+  /** Has the next log of {@code name} start at or above {@code endOffset}. Needs format 4. */
+  @WireTag(234)
+  record OffsetsReserved(String name, long endOffset) implements CatalogRecord {}
+
   /** Changes a grant or a token. */
   @WireTag(110)
   record AccessChanged(AccessRecord record) implements CatalogRecord {}

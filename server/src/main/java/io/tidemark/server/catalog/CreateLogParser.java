@@ -23,10 +23,7 @@ public final class CreateLogParser {
     if (request.partitionCount() != 0) {
       Partitions.requireValidCount(request.partitionCount());
     }
-    long firstOffset = request.firstOffset().orElse(0L);
-    if (firstOffset < 0 || firstOffset > MAX_FIRST_OFFSET) {
-      throw new IllegalArgumentException("first offset " + firstOffset + " is outside [0, " + MAX_FIRST_OFFSET + "]");
-    }
+    requireValidFirstOffset(request.firstOffset().orElse(0L));
     LogSettings settings = LogSettings.DEFAULTS.withChanges(request.settings(), formatVersion);
     if (settings.maxBytes() > Budget.MAX_BYTES) {
       throw new IllegalArgumentException("max-bytes=" + settings.maxBytes() + " exceeds " + Budget.MAX_BYTES);
@@ -38,5 +35,13 @@ public final class CreateLogParser {
     }
     settings.snapshotKinds().forEach(SnapshotCatalog::requireValidKind);
     return settings;
+  }
+
+  /** Returns {@code firstOffset}, or throws {@link IllegalArgumentException} if no log can start there. */
+  public static long requireValidFirstOffset(long firstOffset) {
+    if (firstOffset < 0 || firstOffset > MAX_FIRST_OFFSET) {
+      throw new IllegalArgumentException("first offset " + firstOffset + " is outside [0, " + MAX_FIRST_OFFSET + "]");
+    }
+    return firstOffset;
   }
 }

@@ -6,6 +6,7 @@ import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
@@ -51,6 +52,19 @@ public final class LogAdministration {
           throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN,
               "log '" + request.name() + "' is recorded but has no leader yet; see 'log status'");
         }).thenApply(_ -> log));
+  }
+
+  /** Records the end of a deleted log that this cluster knows only from an archive. */
+  public CompletableFuture<Catalog> reserveOffsets(NodeRequest.ReserveOffsets request) {
+    var record = new CatalogRecord.OffsetsReserved(Names.requireValidLogName("log name", request.name()),
+        CreateLogParser.requireValidFirstOffset(request.endOffset()));
+    return metadataLog.readCurrentCatalog(STEP_TIMEOUT).thenCompose(catalog -> {
+      if (catalog.getFormatVersion() < FormatVersion.V4) {
+        throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION,
+            "the offsets of log '" + request.name() + "' cannot be reserved until every node is upgraded");
+      }
+      return metadataLog.appendRecord(record, STEP_TIMEOUT);
+    });
   }
 
   /**

@@ -166,7 +166,8 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
   @Override
   public LogVersion getVersion() {
     LogVersion version = tracker.getState().version();
-    return new LogVersion(findLeaderEpochId(getVisibleOffset()), version.settingsEpoch(), version.restoredEndOffset());
+    return new LogVersion(findLeaderEpochId(getVisibleOffset()), version.settingsEpoch(), version.restoredEndOffset(),
+        version.formerLogIds());
   }
 
   @Override

@@ -14,6 +14,8 @@ record CatalogHandlers(ResponseExecutor executor, LogLookup logLookup, LogAdmini
     table.addNodeHandler(NodeRequest.ListLogs.class, executor.wrapHandler(logLookup::listLogs));
     table.addNodeHandler(NodeRequest.CreateLog.class,
         executor.wrapHandler(request -> administration.createLog(request).thenApply(logLookup::locateLog)));
+    table.addNodeHandler(NodeRequest.ReserveOffsets.class,
+        executor.wrapHandler(request -> administration.reserveOffsets(request).thenApply(_ -> Response.DONE)));
     table.addNodeHandler(NodeRequest.DeleteLog.class,
         executor.wrapHandler(request -> administration.deleteLog(request).thenApply(_ -> Response.DONE)));
   }

@@ -82,6 +82,7 @@ public final class Permissions {
       case NodeRequest.ListLogs list -> list.nodeId() == 0 ? Permission.AUTHENTICATED : Permission.CLUSTER_ADMIN;
       case NodeRequest.ResolveLog resolve -> new Permission.Describe(resolve.name());
       case NodeRequest.CreateLog create -> Permission.of(Right.ADMIN, create.name());
+      case NodeRequest.ReserveOffsets reserve -> Permission.of(Right.ADMIN, reserve.name());
       case ProxyRequest _ -> Permission.PROXY;
       case AccessRequest.ListAccess _ -> Permission.AUTHENTICATED;
       case AccessRequest.ChangeAccess request -> forChange(request.change());
@@ -114,7 +115,8 @@ public final class Permissions {
   /** Returns whether {@code message} asks for a change that needs a majority of the metadata log. */
   private static boolean isCatalogChange(Message message) {
     return message instanceof NodeRequest.CreateLog || message instanceof NodeRequest.DeleteLog
-        || message instanceof NodeRequest.SetNodeState || message instanceof NodeRequest.ChangeReplicas;
+        || message instanceof NodeRequest.SetNodeState || message instanceof NodeRequest.ChangeReplicas
+        || message instanceof NodeRequest.ReserveOffsets;
   }
 
   static Permission forChange(AccessChange change) {

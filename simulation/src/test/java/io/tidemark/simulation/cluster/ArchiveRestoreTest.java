@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.RestorePoint;
+import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
@@ -45,6 +46,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
     cluster.runFor(Duration.ofSeconds(1));
     for (SimulatedNode node : cluster.getNodes()) {
       node.losePower();
+      node.getMarkerStore().eraseMarker();
       deleteReplicaFiles(node);
     }
     rebootAllHosts();
@@ -52,6 +54,8 @@ class ArchiveRestoreTest extends ArchiveScenario {
     trustDisks(log, List.of(1, 2, 3));
     cluster.runFor(TIMEOUT);
 
+    assertThat(cluster.getNodes()).extracting(node -> node.findStatus(log.logId()).orElseThrow().durableOffset())
+        .containsOnly(0L);
     assertThat(findState()).isEmpty();
   }
 
@@ -128,6 +132,43 @@ class ArchiveRestoreTest extends ArchiveScenario {
 
     assertThat(prepareRestore(1).settings()).containsEntry("archive-retain",
         LogSettings.DEFAULTS.toMap().get("archive-retain"));
+  }
+
+  @Test
+  void changedSettingsAreCheckedAndRecordedLikeAnUpdate() {
+    startWithLog(1);
+    appendAndArchive("a", 2);
+    trimAndSweep(1);
+    awaitResult(deleteLog(log));
+
+    assertThatThrownBy(() -> prepareRestore(Long.MAX_VALUE, Map.of("snapshot-policy", "none")))
+        .hasMessageContaining("has a snapshot");
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE, Map.of("archive-retain", "1h"))));
+
+    assertThat(findState().orElseThrow().getDecisions().listRecent()).extracting(Decision::reason)
+        .anyMatch(reason -> reason.startsWith("archive-retain changed"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/snapshots/", "/decisions/"})
+  void restoreOmitsADamagedBlobAndTheLogUploadsAgain(String directory) {
+    startWithLog(1);
+    appendAndArchive("a", 2);
+    awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[1000]));
+    for (int count = 10; count < 80; count++) {
+      commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(count))));
+    }
+    appendAndArchive("b", 1);
+    awaitResult(deleteLog(log));
+    cluster.getObjectStore().getObjects().get(listKeys(directory).getFirst())[500] ^= 1;
+
+    ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
+    log = awaitResult(startRestoredLog(restore));
+    appendAndArchive("c", 1);
+
+    boolean isSnapshot = directory.equals("/snapshots/");
+    assertThat(restore.lostSnapshots()).hasSize(isSnapshot ? 1 : 0);
+    assertThat(restore.lostDecisionCount()).isEqualTo(isSnapshot ? 0 : DecisionLog.DECISIONS_PER_PAGE);
   }
 
   @Test

@@ -69,9 +69,13 @@ abstract class ArchiveScenario extends RestoreScenario {
   }
 
   ArchiveRestore prepareRestore(long toOffset) {
+    return prepareRestore(toOffset, Map.of());
+  }
+
+  ArchiveRestore prepareRestore(long toOffset, Map<String, String> changes) {
     ArchiveReader reader = createReader();
     return ArchiveRestore.prepareRestore(reader, reader.selectManifest(LOG_NAME, "").keys(), toOffset,
-        new PendingRestore("operator", "test"), ++attemptCount);
+        new PendingRestore("operator", "test"), changes, ++attemptCount);
   }
 
   CompletableFuture<Response.LogLocation> startRestoredLog(ArchiveRestore restore) {
