@@ -23,7 +23,8 @@ final class ArchiveReplay {
     ArchiveKeys writer = reader.findSegmentWriter(manifest, toOffset);
     Optional<LogDescriptor> descriptor = writer.getLogId() == manifest.descriptor().logId()
         ? Optional.of(manifest.descriptor())
-        : reader.findManifest(writer).map(Manifest::descriptor).or(() -> Retirement.findDescriptor(reader, writer));
+        : reader.findManifest(writer).map(Manifest::descriptor)
+            .or(() -> Retirement.findRetirement(reader, writer).flatMap(Retirement::descriptor));
     state = new LogState(descriptor.orElseGet(() -> manifest.descriptor().withLogId(writer.getLogId())), (_, _) -> {});
     state.restoreState(checkpoint.state());
     if (descriptor.isEmpty() && (checkpoint.state().length == 0 || PendingRestore.isPending(state.getRetention()))) {

@@ -7,6 +7,7 @@ import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
@@ -23,9 +24,10 @@ import java.util.stream.Stream;
  * @param lostSnapshots the stored snapshots that are missing or damaged, which the restored log omits
  * @param evictedConsumers the consumers that needed records which a later cut has deleted from the archive
  * @param lostDecisionCount the number of the oldest decisions that it omits, up to a missing or damaged page
+ * @param formatVersion that of the restored state, which halts a node that does not know it
  */
 public record ArchiveRestore(Map<String, String> settings, long firstOffset, long endOffset,
-    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers, long lostDecisionCount) {
+    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers, long lostDecisionCount, int formatVersion) {
   /**
    * Stores a {@link RestorePoint} at the last entry of {@code source} that ends at or before {@code toOffset}. Blocks.
    *
@@ -54,6 +56,14 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       return restore;
     } finally {
       ArchiveReader.awaitResult(store.deleteObject(temporaryKey));
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} unless a cluster of {@code clusterFormat} can run the restored log. */
+  public void requireFormat(String logName, int clusterFormat) {
+    if (formatVersion > Math.max(clusterFormat, FormatVersion.V3)) {
+      throw new IllegalArgumentException("the archive of log " + Names.quote(logName) + " has format version "
+          + formatVersion + ", which this cluster does not use yet; upgrade all its nodes first");
     }
   }
 
@@ -98,12 +108,12 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     }
     var blobs = new InstanceBlobs(store, source);
     List<SnapshotInfo> lostSnapshots = replay.listStoredSnapshots().stream()
-        .filter(snapshot -> !blobs.hasSnapshot(snapshot)).toList();
+        .filter(snapshot -> !blobs.obtainSnapshot(snapshot)).toList();
     var restore = new PendingRestore(request.actor(), "restored from instance " + source.instance() + " of "
         + store.getUri() + " at offset " + tail.getEndOffset() + ": " + request.reason());
     restore.prepareState(retention, roots, lostSnapshots, manifest.descriptor().logId());
     long lostDecisionCount =
-        restore.dropDecisionPages(retention, tail, blobs.findFirstIntactPage(retention.getDecisions()), timeMillis);
+        restore.dropDecisionPages(retention, tail, blobs.obtainPages(retention.getDecisions()), timeMillis);
     if (!changes.isEmpty()) {
       restore.updateSettings(retention, tail, changes, timeMillis);
     }
@@ -118,7 +128,7 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     settings.putAll(Map.of("archive-uri", store.getUri(), "archive-origin", key));
     return new ArchiveRestore(settings, firstOffset, tail.getEndOffset(), lostSnapshots,
         retention.listEvictedConsumerNames().stream().filter(name -> !alreadyEvicted.contains(name)).toList(),
-        lostDecisionCount);
+        lostDecisionCount, retention.getFormatVersion());
   }
 
   /** Replaces a subtree that extends beyond {@code tail} by its children, so that the pin protects no later object. */

@@ -10,8 +10,10 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
 
-/** Verifies the stored snapshots and decision pages of one instance. Its methods block. */
+/** Verifies and completes the stored snapshots and decision pages of one instance. Its methods block. */
 record InstanceBlobs(ObjectStore store, ArchiveKeys keys) {
   /** Throws {@link ArchiveException} if the snapshot is missing or damaged. */
   void verifySnapshot(SnapshotInfo snapshot) {
@@ -40,33 +42,58 @@ record InstanceBlobs(ObjectStore store, ArchiveKeys keys) {
     }
   }
 
-  boolean hasSnapshot(SnapshotInfo snapshot) {
-    try {
-      verifySnapshot(snapshot);
-      return true;
-    } catch (ArchiveException e) {
-      requireAvailable(e);
-      return false;
-    }
+  /** Returns whether the instance has the snapshot, after copying it from another instance if necessary. */
+  boolean obtainSnapshot(SnapshotInfo snapshot) {
+    return obtainBlob(instance -> instance.formatSnapshotKey(snapshot), snapshot.sizeBytes(), blobs -> {
+      blobs.verifySnapshot(snapshot);
+      return snapshot;
+    }).isPresent();
   }
 
-  /** Returns the index of the oldest page from which the hash chain of {@code decisions} is intact. */
-  long findFirstIntactPage(DecisionLog decisions) {
+  /** Like {@link #obtainSnapshot}. Returns the oldest page from which the hash chain of {@code decisions} is intact. */
+  long obtainPages(DecisionLog decisions) {
     String hash = decisions.getLastSealedHash();
-    long pageIndex = decisions.getNextPageIndex();
-    try {
-      for (; pageIndex > decisions.getFirstPageIndex(); pageIndex--) {
-        hash = readPage(pageIndex - 1, hash).getFirst().previousHash();
+    for (long pageIndex = decisions.getNextPageIndex() - 1; pageIndex >= decisions.getFirstPageIndex(); pageIndex--) {
+      Optional<List<Decision>> page = obtainPage(pageIndex, hash);
+      if (page.isEmpty()) {
+        return pageIndex + 1;
       }
-    } catch (ArchiveException e) {
-      requireAvailable(e);
+      hash = page.get().getFirst().previousHash();
     }
-    return pageIndex;
+    return decisions.getFirstPageIndex();
   }
 
-  private static void requireAvailable(ArchiveException failure) {
-    if (failure.getKind() == ArchiveException.Kind.UNAVAILABLE) {
-      throw failure;
+  private Optional<List<Decision>> obtainPage(long pageIndex, String hash) {
+    return obtainBlob(instance -> instance.formatDecisionKey(pageIndex, hash), 0,
+        blobs -> blobs.readPage(pageIndex, hash));
+  }
+
+  /**
+   * An instance begins with copies of only the blobs that were retained then, so a restore to an earlier offset needs
+   * those of its sources. A key holds the hash of the content, so any instance that has it will do.
+   */
+  private <T> Optional<T> obtainBlob(Function<ArchiveKeys, String> formatKey, long sizeBytes,
+      Function<InstanceBlobs, T> verify) {
+    return findIntact(verify).or(() -> ArchiveReader
+        .awaitResult(store.listNames(keys.logName() + "/", "", Integer.MAX_VALUE)).stream()
+        .map(instance -> new InstanceBlobs(store, new ArchiveKeys(keys.logName(), instance)))
+        .filter(other -> other.findIntact(verify).isPresent()).findFirst().flatMap(other -> {
+          var source = new ArchivedBlob(store, formatKey.apply(other.keys));
+          var target = new ArchivedBlob(store, formatKey.apply(keys));
+          for (long position = 0; position <= sizeBytes; position += ArchivedBlob.PART_BYTES) {
+            byte[] part = ArchiveReader.awaitResult(source.readBytes(position, ArchivedBlob.PART_BYTES));
+            ArchiveReader.awaitResult(target.putPart(position, part));
+          }
+          return findIntact(verify);
+        }));
+  }
+
+  private <T> Optional<T> findIntact(Function<InstanceBlobs, T> verify) {
+    try {
+      return Optional.of(verify.apply(this));
+    } catch (ArchiveException e) {
+      var _ = e.requireDamage();
+      return Optional.empty();
     }
   }
 

@@ -8,6 +8,7 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -59,6 +60,30 @@ public final class InstanceSelector {
         .mapToObj(index -> selectPartition(first, Partitions.formatName(logName, index), index))).toList();
   }
 
+  /**
+   * Throws if a site is selected, and a log that no selector matches may be of the same cluster: logs without a common
+   * voter have different sites. A site that has another instance of a selected log is known to be a copy.
+   */
+  public void requireWholeSites() {
+    if (selectors.stream().noneMatch(selector -> selector.contains(SITE_SEPARATOR))) {
+      return;
+    }
+    List<Manifest> all = reader.listLogNames().stream().flatMap(this::streamReadableManifests).toList();
+    List<Manifest> selected = all.stream().filter(manifest -> selectors.contains(getSiteName(manifest))).toList();
+    Set<String> clusterIds =
+        selected.stream().map(manifest -> manifest.keys().getClusterId()).collect(Collectors.toSet());
+    Set<Long> logIds = selected.stream().map(manifest -> manifest.descriptor().logId()).collect(Collectors.toSet());
+    Set<String> copies = all.stream().filter(manifest -> logIds.contains(manifest.descriptor().logId()))
+        .map(this::getSiteName).collect(Collectors.toSet());
+    for (Manifest manifest : all) {
+      String logName = manifest.keys().logName();
+      if (clusterIds.contains(manifest.keys().getClusterId()) && !copies.contains(getSiteName(manifest))
+          && listManifests(logName).isEmpty()) {
+        requireOne(logName, List.of(), listAllManifests(logName));
+      }
+    }
+  }
+
   /** Returns {@code first}, and the selected instances of the later partitions of its log name. */
   public Stream<Manifest> streamPartitions(Manifest first) {
     String logName = Partitions.getLogName(first.keys().logName());
@@ -82,7 +107,9 @@ public final class InstanceSelector {
     }
     List<Manifest> candidates = omitReplaced(all);
     return requireOne(name, candidates.size() == 1 || selectors.isEmpty() ? candidates
-        : candidates.stream().filter(manifest -> getSiteName(manifest).equals(getSiteName(first))).toList(), all);
+        : candidates.stream().filter(manifest -> getSiteName(manifest).equals(getSiteName(first))
+            || selectors.contains(getSiteName(manifest))).toList(),
+        all);
   }
 
   private boolean isSelected(Manifest manifest) {
@@ -102,12 +129,16 @@ public final class InstanceSelector {
         || isNextLogOfName(other, manifest));
   }
 
-  /** Returns whether the cluster of {@code earlier} created {@code later} after it had ended that instance. */
+  /**
+   * Returns whether the site of {@code earlier} has run {@code later} after it had ended that instance. A copy or a
+   * discarded history has the same cluster id, and may have any creation version.
+   */
   private boolean isNextLogOfName(Manifest later, Manifest earlier) {
     if (!later.keys().getClusterId().equals(earlier.keys().getClusterId())
         || LogDescriptor.getCreationVersion(later.descriptor().logId()) <= LogDescriptor
             .getCreationVersion(earlier.descriptor().logId())
-        || !reader.isClosed(earlier)) {
+        || later.timeMillis() < earlier.timeMillis() || !reader.isClosed(earlier)
+        || !getSiteName(later).equals(getSiteName(earlier))) {
       return false;
     }
     if (later.deleted()) {

@@ -50,15 +50,23 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
         .thenCompose(
             names -> Futures.runInSequence(names, name -> store.deleteObject(keys.getManifestDirectory() + name))));
     // A restore that stores its pin after this listing finds no manifest.
+    releasePins(reader, keys);
+  }
+
+  /** Removes the pin of a retired instance to which nothing refers, which may in turn release its source. */
+  private static void releasePins(ArchiveReader reader, ArchiveKeys keys) {
     if (listPinKeys(reader, keys).isEmpty()) {
-      pointKey.ifPresent(key -> ArchiveReader.awaitResult(store.deleteObject(key)));
+      findRetirement(reader, keys).flatMap(Retirement::pointKey).ifPresent(key -> {
+        ArchiveReader.awaitResult(reader.getStore().deleteObject(key));
+        RestorePoint.parseSource(key).filter(source -> reader.findManifest(source).isEmpty())
+            .ifPresent(source -> releasePins(reader, source));
+      });
     }
   }
 
-  static Optional<LogDescriptor> findDescriptor(ArchiveReader reader, ArchiveKeys keys) {
+  static Optional<Retirement> findRetirement(ArchiveReader reader, ArchiveKeys keys) {
     return ArchiveReader.awaitResult(
-        ArchiveException.recoverMissing(SealedObjects.readValue(reader.getStore(), keys.getRetirementKey(), CODEC)))
-        .flatMap(Retirement::descriptor);
+        ArchiveException.recoverMissing(SealedObjects.readValue(reader.getStore(), keys.getRetirementKey(), CODEC)));
   }
 
   /** Returns the pins on {@code source}. Blocks. */

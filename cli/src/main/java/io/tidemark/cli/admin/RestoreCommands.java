@@ -99,6 +99,8 @@ public final class RestoreCommands {
       try {
         manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), toOffset,
             request, settings, attemptId)));
+        int clusterFormat = client.getAdmin().describeCluster().formatVersion();
+        restores.forEach(restore -> restore.requireFormat(logName, clusterFormat));
         (descriptor.partitionCount() == 0
             ? restores.getFirst().settings()
             : ArchiveRestore.combinePartitions(reader, logName, restores, attemptId)).forEach(settings::putIfAbsent);
@@ -193,10 +195,17 @@ public final class RestoreCommands {
     private List<List<Manifest>> selectLogs(TidemarkClient client, ArchiveReader reader, DamagedLogs damagedLogs) {
       Set<String> existingNames = listExistingNames(client);
       InstanceSelector selector = archive.createSelector(reader);
+      selector.requireWholeSites();
       Set<String> names = new LinkedHashSet<>();
       for (String storedName : reader.listLogNames()) {
         damagedLogs.runForLog(storedName,
-            () -> selector.listManifests(storedName).forEach(_ -> names.add(Partitions.getLogName(storedName))));
+            () -> {
+              if (!selector.listManifests(storedName).isEmpty()) {
+                names.add(Partitions.getLogName(storedName));
+              } else if (archive.hasSelectors() && Partitions.findIndex(storedName).orElse(0) == 0) {
+                getOutput().printNotice("Skipped " + storedName + ", which --instance does not select.");
+              }
+            });
       }
       if (names.isEmpty() && damagedLogs.isEmpty()) {
         throw archive.createNoMatchFailure();

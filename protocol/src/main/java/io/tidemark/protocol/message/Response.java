@@ -31,11 +31,11 @@ public sealed interface Response extends Message
    *
    * @param processNonce identifies the node's process; the creation of a log names it to make a founding replica
    * @param capacityBytes the disk space that the node's logs may use together
+   * @param formatVersion the cluster's, or 0 from a release before format 4
    */
   @WireTag(102)
-  record ClusterDescription(String clusterId, int nodeId, List<NodeInfo> nodes, long processNonce, long capacityBytes)
-      implements
-        Response {}
+  record ClusterDescription(String clusterId, int nodeId, List<NodeInfo> nodes, long processNonce, long capacityBytes,
+      int formatVersion) implements Response {}
 
   /**
    * Where a log is. An id is never reused, even if the name is.

@@ -240,7 +240,7 @@ public final class MetadataService {
 
   private Response describeCluster() {
     return new Response.ClusterDescription(config.clusterId(), config.nodeId(), nodeDirectory.listNodes(), processNonce,
-        space.getCapacityBytes());
+        space.getCapacityBytes(), nodeDirectory.getClusterFormat());
   }
 
   private Response describeNode() {

@@ -5,17 +5,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
+import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.ArchiveVerifier;
+import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.ManifestWriter;
+import io.tidemark.archive.Retirement;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -151,6 +157,82 @@ class ArchiveHistoryTest extends ArchiveScenario {
     original.putManifest(cluster.getObjectStore().getDirectView(), ArchiveKeys.formatName(1L << 50, 1)).join();
 
     assertThatThrownBy(() -> readArchive("")).hasMessageContaining("--instance");
+  }
+
+  @Test
+  void logThatADiscardedHistoryRestoredDoesNotReplaceTheDeletedOne() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    backUpAllNodes();
+    Response.LogLocation original = log;
+    awaitResult(deleteLog(log));
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+    appendAndArchive("discarded", 1);
+    restoreDisksAndReboot();
+    log = original;
+    appendAndArchive("b", 2);
+
+    awaitResult(deleteLog(log));
+
+    assertThatThrownBy(() -> readArchive("")).hasMessageContaining("--instance");
+  }
+
+  @Test
+  void restoreToAnOffsetBeforeAForkFindsTheSnapshotOfTheEarlierInstance() {
+    startWithLog(1);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", "1")));
+    appendAndArchive("a", 1);
+    awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[1000]));
+    appendAndArchive("b", 2);
+    awaitResult(cluster.client.uploadSnapshot(log, 3, "ledger", new byte[2000]));
+    appendAndArchive("c", 1);
+    backUpAllNodes();
+    appendAndArchive("discarded", 1);
+    restoreDisksAndReboot();
+    awaitResult(deleteLog(log));
+
+    ArchiveRestore restore = prepareRestore(2);
+    log = awaitResult(startRestoredLog(restore));
+    appendAndArchive("d", 1);
+
+    assertThat(restore.lostSnapshots()).isEmpty();
+    assertThat(findState().orElseThrow().getSnapshots().listSnapshots()).extracting(SnapshotInfo::offset)
+        .containsExactly(1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retiringAllInstancesOfADrillReleasesTheOriginalInAnyOrder(boolean isNewestFirst) {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    List<Manifest> drills = new ArrayList<>();
+    for (int count = 0; count < 2; count++) {
+      awaitResult(deleteLog(log));
+      log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+      appendAndArchive("drill", 1);
+      drills.add(createReader().selectManifest(LOG_NAME, ""));
+    }
+    cluster.getNode(1).kill();
+
+    (isNewestFirst ? drills.reversed() : drills).forEach(drill -> Retirement.retireInstance(createReader(), drill));
+
+    assertThat(listKeys("/restores/")).isEmpty();
+  }
+
+  @Test
+  void siteThatMayBeOnlyAPartOfItsClusterIsRefused() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    Manifest orders = createReader().selectManifest(LOG_NAME, "");
+    long hostId = orders.writer().orElseThrow().hostIdsByNodeId().values().iterator().next();
+    String site = "large@" + Long.toHexString(hostId);
+    new Manifest(ArchiveKeys.create("payments", "large", 7, 0), orders.descriptor().withLogId(7), orders.roots(), 0,
+        List.of(), 0, orders.access(), false, Optional.of(new ManifestWriter(0, Map.of(2, 0xabL), "", List.of())))
+        .putManifest(cluster.getObjectStore().getDirectView(), ArchiveKeys.formatName(1, 1)).join();
+
+    assertThatThrownBy(new InstanceSelector(createReader(), List.of(site))::requireWholeSites)
+        .hasMessageContainingAll("payments", "large@ab");
+    new InstanceSelector(createReader(), List.of(site, "large@ab")).requireWholeSites();
   }
 
   @Test

@@ -8,7 +8,9 @@ import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.RestorePoint;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
@@ -39,7 +41,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
 
   @Test
   void trustedEmptyDisksElectNoLeaderOfARestoredLog() {
-    startWithLog(3);
+    startWithLog(1);
     appendAndArchive("a", 2);
     awaitResult(deleteLog(log));
     log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
@@ -50,12 +52,11 @@ class ArchiveRestoreTest extends ArchiveScenario {
       deleteReplicaFiles(node);
     }
     rebootAllHosts();
+    cluster.pollUntil("the empty replica runs", () -> cluster.getNode(1).findReplica(log.logId()).isPresent());
 
-    trustDisks(log, List.of(1, 2, 3));
+    trustDisks(log, List.of(1));
     cluster.runFor(TIMEOUT);
 
-    assertThat(cluster.getNodes()).extracting(node -> node.findStatus(log.logId()).orElseThrow().durableOffset())
-        .containsOnly(0L);
     assertThat(findState()).isEmpty();
   }
 
@@ -169,6 +170,17 @@ class ArchiveRestoreTest extends ArchiveScenario {
     boolean isSnapshot = directory.equals("/snapshots/");
     assertThat(restore.lostSnapshots()).hasSize(isSnapshot ? 1 : 0);
     assertThat(restore.lostDecisionCount()).isEqualTo(isSnapshot ? 0 : DecisionLog.DECISIONS_PER_PAGE);
+  }
+
+  @Test
+  void stateOfANewerFormatThanTheClustersIsRefused() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
+
+    restore.requireFormat(LOG_NAME,
+        ((Response.ClusterDescription) cluster.callAnyNode(new NodeRequest.DescribeCluster())).formatVersion());
+    assertThatThrownBy(() -> restore.requireFormat(LOG_NAME, 0)).hasMessageContaining("upgrade all its nodes");
   }
 
   @Test

@@ -57,6 +57,12 @@ abstract class ArchiveScenario extends RestoreScenario {
     cluster.runFor(Duration.ofSeconds(5));
   }
 
+  /** A restored log remembers the tokens of its original, so each deletion needs a new one. */
+  @Override
+  CompletableFuture<Response> deleteLog(Response.LogLocation location) {
+    return cluster.client.getAsyncClient().deleteLog(location, TIMEOUT);
+  }
+
   /** Returns the state of the log's leader. */
   Optional<RetentionState> findState() {
     return Stream.concat(cluster.getNodes().stream(), copies.stream())
