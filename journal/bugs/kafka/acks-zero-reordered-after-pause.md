@@ -10,4 +10,4 @@
 
 **Cost.** Such a pause loses the open records also if the client has waited.
 
-**Test.** `StallDetectorTest`. The pause itself was run only with real processes.
+**Test.** `StallDetectorTest`, `ForwardingTest.dropsTheAcksZeroBatchThatHasWaitedForAStalledNode`.

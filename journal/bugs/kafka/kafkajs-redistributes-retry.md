@@ -15,4 +15,4 @@ another and was abandoned. The second doubted only the partitions of its own con
 **Cost.** One query per partition after a failure, an idle time or a new connection, and the send then needs every partition's majority. It needs format 4. An attempt that the network delays past its
 successful retry, or a response that it delays past the client's timeout, is not detected.
 
-**Test.** `ChangedRetryTest`, `ForwardingTest.hidesTheTransferOfAPartitionFromAClientWithoutASoftwareName`.
+**Test.** `ChangedRetryTest`, `ForwardingTest.repeatsThePartitionsBatchOfAClientWithoutASoftwareNameDuringAnElection`.

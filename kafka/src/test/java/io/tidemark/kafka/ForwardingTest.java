@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
@@ -106,28 +107,47 @@ class ForwardingTest {
   }
 
   @Test
-  void hidesTheTransferOfAPartitionFromAClientWithoutASoftwareName() throws IOException {
-    cluster.getAdmin().createPartitionedLog("events", 2, Map.of("max-bytes", "16MiB"));
-    int leaderId = cluster.findLeader("events:0");
-    try (WireClient client = cluster.connectTo(leaderId)) {
-      long producerId = allocateProducerId(client);
-      CompletableFuture<Void> transfer = CompletableFuture.runAsync(() -> {
-        cluster.getAdmin().transferLeadership("events:0", leaderId % NODE_COUNT + 1);
-        waitUntil(() -> cluster.findLeader("events:0") != leaderId);
-      });
-      int sequence = 0;
-      while (!transfer.isDone()) {
+  void repeatsThePartitionsBatchOfAClientWithoutASoftwareNameDuringAnElection(@TempDir Path directory)
+      throws IOException {
+    try (TestCluster failing = startNodes(directory, NODE_COUNT)) {
+      failing.getAdmin().createPartitionedLog("events", 2, Map.of("max-bytes", "16MiB"));
+      int leaderId = failing.findLeader("events:0");
+      try (WireClient client = failing.connectTo(leaderId % NODE_COUNT + 1)) {
+        long producerId = allocateProducerId(client);
+        IntFunction<Short> sendBatch = sequence -> getPartition(client
+            .<ProduceResponseData>call(createProduce("events", createBatch(producerId, 0, sequence, "a")), 3))
+            .errorCode();
+        waitUntil(() -> sendBatch.apply(0) == 0);
+        // Without a majority, no retry succeeds.
+        List.of(leaderId, (leaderId + 1) % NODE_COUNT + 1).forEach(failing::stopNode);
         long startNanos = System.nanoTime();
-        var response = getPartition(
-            client.<ProduceResponseData>call(createProduce("events", createBatch(producerId, 0, sequence, "a")), 3));
-        if (response.errorCode() == 0) {
-          assertThat(response.baseOffset()).isEqualTo(sequence++);
-        } else {
-          assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("the time before %s", response)
-              .isGreaterThan(Duration.ofSeconds(1));
-        }
+        assertThat(sendBatch.apply(1)).isNotZero();
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isGreaterThan(Duration.ofSeconds(1));
       }
-      transfer.join();
+    }
+  }
+
+  @Test
+  void dropsTheAcksZeroBatchThatHasWaitedForAStalledNode(@TempDir Path directory) throws Exception {
+    try (TestCluster stalling = startNodes(directory, 1); WireClient client = stalling.connectTo(1)) {
+      String log = stalling.createLog(0);
+      client.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, "early")));
+      allocateProducerId(client);
+      var stall = new CompletableFuture<Boolean>();
+      var stallStart = new CompletableFuture<Long>();
+      stalling.getListener(1).cluster().getEventLoop().execute(() -> {
+        stallStart.complete(System.nanoTime());
+        stall.join();
+      });
+      try {
+        waitUntil(() -> System.nanoTime() - stallStart.join() > Duration.ofSeconds(1).toNanos());
+        client.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, "late")).setTimeoutMs(1_000));
+      } finally {
+        stall.complete(true);
+      }
+
+      assertThat(client.isClosedByServer()).isTrue();
+      assertThat(stalling.getEndOffset(log)).isOne();
     }
   }
 
