@@ -13,6 +13,8 @@ a revocation that concerns only that log.
   Each view then counts as later, so only what both show is restored.
 - `@access/` holds the rights of the whole site. Per node and URI, one log stores each version. An object of an instance that is not being restored can
   withhold a right but add none, since a copy of the cluster may have written it. So does a damaged one.
+- Such an object is ignored if its writer is retired or has a sibling instance, and a restored instance is of that log or has uploaded since.
+  Without that rule, an independent model-run test lost a current token to a rehearsal, and to a history that a disk restore had discarded.
 - A cluster gets nothing from its own manifests: grants outlive a log, so it has revoked what it lacks.
 - `@restored-access/` records what each cluster has received, so that a later restore undoes no revocation there.
 - Manifests of 0.3.0 have no version, and are ordered by their times, those of the cluster's other logs included.

@@ -49,9 +49,10 @@ public final class AccessRestore {
       for (String uuid : own.isEmpty() ? List.<String>of() : listSiteUuids(clusterId, own)) {
         // Any other writer may belong to a copy of the cluster, so it can withhold a right but add none.
         SiteAccess.readLatest(store, clusterId, uuid,
-            name -> own.stream().anyMatch(manifest -> SiteAccess.isWrittenBy(name, manifest.keys())))
+            name -> own.stream().anyMatch(manifest -> SiteAccess.isWrittenBy(name, manifest.keys())), _ -> false)
             .forEach(site -> sources.add(new AccessView(site)));
-        SiteAccess.readLatest(store, clusterId, uuid, _ -> true).forEach(site -> views.add(new AccessView(site)));
+        SiteAccess.readLatest(store, clusterId, uuid, _ -> true, site -> isOfOtherHistory(site, own))
+            .forEach(site -> views.add(new AccessView(site)));
       }
     }
     views.addAll(sources.subList(foreign.size(), sources.size()));
@@ -85,6 +86,24 @@ public final class AccessRestore {
     return uuid.isEmpty() ? manifest.deleted() && manifest.keys().isOfCluster(targetId) : uuid.equals(targetUuid);
   }
 
+  /**
+   * Returns whether a rehearsal or a discarded history wrote {@code site}: its writer is retired or one of several
+   * instances of its log, and a restored instance is of that log or has uploaded since. The time alone would not show
+   * it, because a node that is cut off from the metadata log uploads old rights late.
+   */
+  private boolean isOfOtherHistory(SiteAccess site, List<Manifest> restored) {
+    ArchiveKeys writer = site.writer();
+    long firstLogId = writer.getLogId() - Partitions.findIndex(writer.logName()).orElse(0);
+    if (restored.stream().anyMatch(manifest -> manifest.keys().equals(writer))
+        || restored.stream().noneMatch(manifest -> manifest.timeMillis() > site.timeMillis()
+            || manifest.keys().getLogId() == firstLogId)) {
+      return false;
+    }
+    String prefix = writer.instance().substring(0, writer.instance().lastIndexOf('-') + 1);
+    return listNames(writer.logName() + "/").stream().filter(instance -> instance.startsWith(prefix)).count() > 1
+        || ArchiveReader.awaitResult(Retirement.isRetired(store, writer));
+  }
+
   /** A manifest of release 0.3.0 may belong to any cluster of that name, except a target that is a successor. */
   private List<String> listSiteUuids(String clusterId, List<Manifest> manifests) {
     Set<String> uuids = manifests.stream().map(manifest -> manifest.access().clusterUuid()).collect(Collectors.toSet());
@@ -99,7 +118,7 @@ public final class AccessRestore {
     if (unversioned.isEmpty()) {
       return List.of();
     }
-    Set<String> clusterIds = unversioned.stream().map(keys -> keys.instance().replaceFirst("-\\d+-\\d+$", ""))
+    Set<String> clusterIds = unversioned.stream().map(ArchiveKeys::getClusterId)
         .collect(Collectors.toSet());
     return reader.listLogNames().stream()
         .filter(name -> Partitions.findIndex(name).orElse(0) == 0 && !logNames.contains(Partitions.getLogName(name)))

@@ -16,15 +16,15 @@ import java.util.function.Predicate;
  *
  * @param timeMillis when the object was written
  */
-public record SiteAccess(long timeMillis, ArchivedAccess access) {
+public record SiteAccess(long timeMillis, ArchivedAccess access, ArchiveKeys writer) {
   /** No log can have this name. */
   static final String DIRECTORY = "@access/";
   private static final Codec<SiteAccess> CODEC = Codec.of(SiteAccess.class);
   private static final int MAX_LISTING_COUNT = 3;
 
   /** Stores this object, and deletes the earlier ones of {@code writer}, which no other instance may delete. */
-  public CompletableFuture<Void> putAccess(ObjectStore store, String clusterId, ArchiveKeys writer) {
-    String directory = formatDirectory(clusterId, access.clusterUuid());
+  public CompletableFuture<Void> putAccess(ObjectStore store) {
+    String directory = formatDirectory(writer.getClusterId(), access.clusterUuid());
     String name = ArchiveKeys.formatName(access.position(), access.changeMillis()) + formatWriterSuffix(writer);
     return SealedObjects.putValue(store, directory + name, CODEC, this)
         .thenCompose(_ -> store.listNames(directory, "", Integer.MAX_VALUE))
@@ -34,11 +34,11 @@ public record SiteAccess(long timeMillis, ArchivedAccess access) {
   }
 
   /**
-   * Returns the objects among those that {@code filter} accepts whose version no other exceeds. One that cannot be read
-   * is returned without rights, since it may hold any revocation.
+   * Returns the objects whose version no other exceeds, among those that {@code filter} accepts and {@code isIgnored}
+   * does not. One that cannot be read is returned without rights, since it may hold any revocation.
    */
   static List<SiteAccess> readLatest(ObjectStore store, String clusterId, String clusterUuid,
-      Predicate<ArchiveKeys.Name> filter) {
+      Predicate<ArchiveKeys.Name> filter, Predicate<SiteAccess> isIgnored) {
     String directory = formatDirectory(clusterId, clusterUuid);
     for (int listingCount = 1;; listingCount++) {
       List<SiteAccess> latest = new ArrayList<>();
@@ -49,17 +49,22 @@ public record SiteAccess(long timeMillis, ArchivedAccess access) {
         if (name.second() <= maxChangeMillis || !filter.test(name)) {
           continue;
         }
-        maxChangeMillis = name.second();
         try {
-          latest.add(ArchiveReader.awaitResult(SealedObjects.readValue(store, directory + name.text(), CODEC)));
+          SiteAccess site = ArchiveReader.awaitResult(SealedObjects.readValue(store, directory + name.text(), CODEC));
+          if (isIgnored.test(site)) {
+            continue;
+          }
+          latest.add(site);
         } catch (ArchiveException e) {
           if (e.getKind() == ArchiveException.Kind.UNAVAILABLE) {
             throw e;
           }
           isReplaced |= e.getKind() == ArchiveException.Kind.MISSING;
           latest.add(new SiteAccess(name.second(),
-              new ArchivedAccess(List.of(), List.of(), List.of(), clusterUuid, name.first(), name.second())));
+              new ArchivedAccess(List.of(), List.of(), List.of(), clusterUuid, name.first(), name.second()),
+              new ArchiveKeys("", "")));
         }
+        maxChangeMillis = name.second();
       }
       if (!isReplaced || listingCount == MAX_LISTING_COUNT) {
         return latest;

@@ -41,9 +41,9 @@ final class SiteAccessUploader {
       releaseClaim();
       return;
     }
-    var site = new SiteAccess(replica.context().replica().getTimeMillis(), access);
+    var site = new SiteAccess(replica.context().replica().getTimeMillis(), access, archive.getKeys());
     uploading = true;
-    archive.runOnStore(uri, store -> site.putAccess(store, replica.context().config().clusterId(), archive.getKeys()),
+    archive.runOnStore(uri, site::putAccess,
         _ -> {
           uploading = false;
           failureLogged = false;

@@ -118,6 +118,33 @@ class AccessRestoreTest {
   }
 
   @Test
+  void ignoresSiteObjectOfOtherHistoryOfRestoredLog() {
+    Manifest original = putManifest("orders", 1, createAccess(1, 1, List.of(WILDCARD), OLD_TOKEN));
+    putForkedSiteAccess("orders", createAccess(2, 2, List.of(WILDCARD)));
+
+    assertThat(selectAccess(List.of(original)).tokens()).containsExactly(OLD_TOKEN);
+  }
+
+  @Test
+  void ignoresSiteObjectOfOtherLogsForkOnlyAfterLaterUpload() {
+    ArchivedAccess access = createAccess(1, 1, List.of(WILDCARD), OLD_TOKEN);
+    putManifest("clicks", 1, access);
+    putForkedSiteAccess("clicks", createAccess(2, 2, List.of(WILDCARD)));
+
+    assertThat(selectAccess(List.of(putManifest("orders", 1, access))).tokens()).isEmpty();
+    assertThat(selectAccess(List.of(putManifest("orders", 3, access))).tokens()).containsExactly(OLD_TOKEN);
+  }
+
+  @Test
+  void appliesSiteObjectDespiteLaterUploadOfNodeWithOldRights() {
+    putManifest("clicks", 2, createAccess(2, 2, List.of(WILDCARD)));
+    putSiteAccess("clicks", createAccess(2, 2, List.of(WILDCARD)));
+    Manifest cutOff = putManifest("orders", 3, createAccess(1, 1, List.of(WILDCARD), OLD_TOKEN));
+
+    assertThat(selectAccess(List.of(cutOff)).tokens()).isEmpty();
+  }
+
+  @Test
   void takesDamagedSiteObjectForRevocation() throws IOException {
     Manifest stopped = putManifest("clicks", 1, createAccess(1, 1, List.of(EXACT)));
     putSiteAccess("clicks", createAccess(1, 1, List.of(EXACT)));
@@ -154,11 +181,22 @@ class AccessRestoreTest {
   }
 
   private void putSiteAccess(String writerName, ArchivedAccess access) {
-    new SiteAccess(access.changeMillis(), access).putAccess(store, "site", createKeys(writerName)).join();
+    new SiteAccess(access.changeMillis(), access, createKeys(writerName)).putAccess(store).join();
+  }
+
+  /** Stores what a second history of that log does. */
+  private void putForkedSiteAccess(String writerName, ArchivedAccess access) {
+    var writer = ArchiveKeys.create(writerName, "site", computeLogId(writerName), 7);
+    store.putObject(writer.getEntryDirectory() + "object", List.of(new byte[1])).join();
+    new SiteAccess(access.changeMillis(), access, writer).putAccess(store).join();
   }
 
   private static ArchiveKeys createKeys(String logName) {
-    return ArchiveKeys.create(logName, "site", 1, 0);
+    return ArchiveKeys.create(logName, "site", computeLogId(logName), 0);
+  }
+
+  private static long computeLogId(String logName) {
+    return logName.charAt(0) * 100L + logName.length();
   }
 
   private static ArchivedAccess createAccess(long position, long changeMillis, List<Grant> grants,
