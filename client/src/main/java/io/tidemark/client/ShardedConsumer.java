@@ -275,7 +275,7 @@ public final class ShardedConsumer implements AutoCloseable {
     CompletableFuture<List<Boolean>> allAnswers = ConcurrentCalls.combineResults(indexes.stream()
         .map(index -> client.async.queryLog(partitions.get(index).location, new Query.ListConsumers(), client.timeout)
             .exceptionally(Failures::unwrapFailure).thenApply(response -> {
-              responses.put(index, response);
+              responses.put(index, removeOtherConsumers(response, partitions.get(index)));
               return !(response instanceof Failure) && firstAnswer.complete(response);
             }))
         .toList());
@@ -285,6 +285,15 @@ public final class ShardedConsumer implements AutoCloseable {
     }
     client.await(allAnswers.completeOnTimeout(List.of(), RESUME_TIMEOUT_NANOS, TimeUnit.NANOSECONDS));
     return Map.copyOf(responses);
+  }
+
+  /** The answers of all partitions are held together, so they must not grow with the log's other consumers. */
+  private static Response removeOtherConsumers(Response response, PartitionShards held) {
+    String name = ShardNames.getConsumerName(held.formatShardName(0));
+    return response instanceof ConsumerResponse.ConsumerList list
+        ? new ConsumerResponse.ConsumerList(list.consumers().stream()
+            .filter(consumer -> ShardNames.getConsumerName(consumer.name()).equals(name)).toList())
+        : response;
   }
 
   private PartitionShards.Shard getShard(int index) {

@@ -28,8 +28,9 @@ final class StateMemory {
 
   /** The components of {@link StateCounts}, in their order. */
   private enum Kind {
-    REFUSAL(40, 256), REPLACED_SESSION(700, 16), ANONYMOUS_SESSION(700, 16), PRODUCER(400, 16), ANSWER(400, 32);
+    REFUSAL(40, 256), REPLACED_SESSION(700, 16), ANONYMOUS_SESSION(700, 16), PRODUCER(400, 16), ANSWER(0, 16);
 
+    /** Per element; 0 if the elements are measured. */
     final int heapBytes;
     final int minCount;
 
@@ -46,10 +47,6 @@ final class StateMemory {
         case PRODUCER -> counts.producerCount();
         case ANSWER -> counts.answerCount();
       };
-    }
-
-    long estimateBytes(StateCounts counts) {
-      return (long) heapBytes * getCount(counts);
     }
 
     /** Returns the limit of this kind in an entry that halves {@code halved}. */
@@ -86,7 +83,7 @@ final class StateMemory {
     long previousBytes = measuredBytes + admittedBytes;
     counts = state.countExpirable();
     measuredBytes = state.getSessions().estimateSessionBytes() + ConsumerMemory.estimateUsedBytes(state.getRetention())
-        + Kind.REFUSAL.estimateBytes(counts) + Kind.PRODUCER.estimateBytes(counts) + Kind.ANSWER.estimateBytes(counts);
+        + estimateBytes(Kind.REFUSAL) + estimateBytes(Kind.PRODUCER) + estimateBytes(Kind.ANSWER);
     measuredIndex = appliedIndex;
     measuredNanos = nowNanos;
     admittedBytes = 0;
@@ -118,13 +115,14 @@ final class StateMemory {
     if (addedBytes == 0) {
       return Optional.empty();
     }
-    if (!isExhausted(addedBytes)) {
+    if (!isExhausted(addedBytes * ConsumerMemory.countAffectedPartitions(state.getRetention(), request.command()))) {
       admittedBytes += addedBytes * voterCount;
       budget.addUsage(addedBytes * voterCount, 0);
       return Optional.empty();
     }
     return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the leader's node has no memory for more session names,"
-        + " consumers or snapshots of this log, whose state takes " + Units.formatSize(measuredBytes) + " of "
+        + " consumers, snapshots or commit metadata of this log, whose state takes " + Units.formatSize(measuredBytes)
+        + " of "
         + Units.formatSize(budget.getUsedBytes()) + " for all logs. Delete session names, unregister consumers,"
         + " lower snapshots-per-kind, use fewer shards or partitions, or give the nodes a larger heap"));
   }
@@ -152,8 +150,12 @@ final class StateMemory {
   /** A kind with a small part of the state is spared, since halving it would not help. */
   private Optional<Kind> findLargest(Kind... kinds) {
     return Arrays.stream(kinds)
-        .filter(kind -> kind.getCount(counts) >= 2 * kind.minCount && kind.estimateBytes(counts) >= measuredBytes / 8)
-        .max(Comparator.comparingLong(kind -> kind.estimateBytes(counts)));
+        .filter(kind -> kind.getCount(counts) >= 2 * kind.minCount && estimateBytes(kind) >= measuredBytes / 8)
+        .max(Comparator.comparingLong(this::estimateBytes));
+  }
+
+  private long estimateBytes(Kind kind) {
+    return kind == Kind.ANSWER ? state.getAnswerBytes() : (long) kind.heapBytes * kind.getCount(counts);
   }
 
   private boolean isExhausted(long addedBytes) {

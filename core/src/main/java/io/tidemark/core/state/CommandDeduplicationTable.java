@@ -1,6 +1,7 @@
 package io.tidemark.core.state;
 
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import java.util.LinkedHashMap;
@@ -18,10 +19,14 @@ public final class CommandDeduplicationTable {
   /** A whole history. Its encoding is a disk format. */
   public record Image(List<Answer> answers, long forgottenIndex) {}
 
+  private static final Codec<Response> RESPONSE_CODEC = Codec.of(Response.class);
+  private static final int ENTRY_HEAP_BYTES = 100;
+
   private final int capacity;
   private final LinkedHashMap<Long, Answer> responsesByToken = new LinkedHashMap<>();
   /** The index of the newest answer that was dropped. */
   private long forgottenIndex;
+  private long heapBytes;
 
   public CommandDeduplicationTable(int capacity) {
     this.capacity = capacity;
@@ -57,8 +62,14 @@ public final class CommandDeduplicationTable {
   /** Does nothing for the token 0, or for one that has an answer. */
   public void cacheResponse(long token, Response response, long index) {
     if (token != 0 && responsesByToken.putIfAbsent(token, new Answer(token, response, index)) == null) {
+      heapBytes += estimateBytes(response);
       forgetAnswers(capacity);
     }
+  }
+
+  /** Returns about the heap of the answers. */
+  long getHeapBytes() {
+    return heapBytes;
   }
 
   int getAnswerCount() {
@@ -68,7 +79,9 @@ public final class CommandDeduplicationTable {
   /** Keeps only the newest {@code maxCount} answers. */
   void forgetAnswers(int maxCount) {
     while (responsesByToken.size() > maxCount) {
-      forgottenIndex = Math.max(forgottenIndex, responsesByToken.pollFirstEntry().getValue().index());
+      Answer oldest = responsesByToken.pollFirstEntry().getValue();
+      forgottenIndex = Math.max(forgottenIndex, oldest.index());
+      heapBytes -= estimateBytes(oldest.response());
     }
   }
 
@@ -80,5 +93,11 @@ public final class CommandDeduplicationTable {
     responsesByToken.clear();
     image.answers().forEach(answer -> responsesByToken.put(answer.token(), answer));
     forgottenIndex = image.forgottenIndex();
+    heapBytes = responsesByToken.values().stream().mapToLong(answer -> estimateBytes(answer.response())).sum();
+  }
+
+  /** An answer can repeat any text of its command. */
+  private static long estimateBytes(Response response) {
+    return ENTRY_HEAP_BYTES + 2L * RESPONSE_CODEC.encode(response).length;
   }
 }

@@ -107,6 +107,11 @@ public final class LogState implements StateMachine {
     return encoded.length == 0 ? Optional.empty() : IMAGE_CODEC.decode(encoded).times().map(LogTimes::restoreImage);
   }
 
+  /** Returns about the heap of the remembered answers. */
+  public long getAnswerBytes() {
+    return commands.getHeapBytes() + trimsAndSessions.getHeapBytes();
+  }
+
   public StateCounts countExpirable() {
     return sessions.countExpirable(Math.max(commands.getAnswerCount(), trimsAndSessions.getAnswerCount()));
   }

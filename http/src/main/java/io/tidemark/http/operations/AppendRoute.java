@@ -75,6 +75,7 @@ public final class AppendRoute {
         if (sessionName.isPresent() || condition.isPresent() || !PartitionedRecords.isPartitionedLog(call, e)) {
           throw e;
         }
+        reservation.addPartitions(Math.min(records.size(), call.getAdmin().getPartitionCount(call.getLogName())));
         PartitionedRecords.appendRecords(call, records);
         return;
       }

@@ -48,15 +48,16 @@ public final class JoinRoute {
       call.getArguments().readFields(
           new RecordParser.MeteredStream(call.getExchange().getRequestBody(), reservation, MEMORY_BYTES_PER_BODY_BYTE),
           FIELDS, MAX_BODY_BYTES);
-      pollShards(call);
+      int partitionCount = call.getAdmin().getPartitionCount(call.getLogName());
+      reservation.addPartitions(partitionCount);
+      pollShards(call, partitionCount > 0);
     }
   }
 
-  private void pollShards(Call call) {
+  private void pollShards(Call call, boolean isPartitioned) {
     Arguments arguments = call.getArguments();
     var lines = new RecordLines(call, recordMemory, arguments.findNumber("limit").orElse(DEFAULT_LIMIT));
     boolean isLeaving = arguments.isSet("leave");
-    boolean isPartitioned = call.getAdmin().getPartitionCount(call.getLogName()) > 0;
     try (ShardedConsumer consumer = call.getClient().joinConsumer(call.getLogName(),
         ReadOptions.fromCheckpoint(arguments.requireName("name")), arguments.findText("instance").orElse(""),
         recordMemory.createReadMemory(call.getExchange()))) {

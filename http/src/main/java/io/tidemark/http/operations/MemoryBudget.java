@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The memory that all open requests may hold together, so that they cannot exhaust the node's. Thread-safe. */
 public final class MemoryBudget {
+  private static final int BYTES_PER_PARTITION = 4 << 10;
+
   private final long capacityBytes;
   private final UserQuotas quotas;
   private final AtomicLong usedBytes = new AtomicLong();
@@ -58,6 +60,11 @@ public final class MemoryBudget {
           : new OperationFailure(ErrorCode.OVERLOADED.name(),
               "other requests hold " + (exceedsShare ? "what a user with a quota gets of " : "") + budget
                   + "; nothing was changed, so retry later or on another node");
+    }
+
+    /** Adds the heap of a reader or session for each of {@code partitionCount} partitions. */
+    void addPartitions(int partitionCount) {
+      addBytes((long) BYTES_PER_PARTITION * partitionCount);
     }
 
     @Override

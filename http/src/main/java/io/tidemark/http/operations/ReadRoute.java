@@ -34,8 +34,6 @@ public final class ReadRoute {
 
   /** The buffers of the response and of its JSON generator. */
   private static final int RESPONSE_BUFFER_BYTES = 64 << 10;
-  /** The heap of the reader and the subscription of one partition. */
-  private static final int SUBSCRIPTION_BYTES = 4 << 10;
   /** Also how long a disconnected follower keeps its subscription. */
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
 
@@ -101,7 +99,7 @@ public final class ReadRoute {
 
   private void streamPartitions(Call call, ReadOptions options, RecordLines lines, MemoryBudget.Reservation reservation)
       throws IOException {
-    reservation.addBytes((long) SUBSCRIPTION_BYTES * call.getAdmin().getPartitionCount(call.getLogName()));
+    reservation.addPartitions(call.getAdmin().getPartitionCount(call.getLogName()));
     try (PartitionedReader reader = call.getClient().openPartitionedReader(call.getLogName(), _ -> options,
         recordMemory.createReadMemory(call.getExchange()))) {
       if (call.getArguments().isSet("progress")) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.StateBudget;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
@@ -13,6 +14,8 @@ import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -115,6 +118,27 @@ class StateSizeTest extends MoveScenario {
     // Each copy counts 100 KiB, of the 256 KiB for all.
     assertThat(getRaft(nodeE).getSegments().getStarts()).hasSize(segmentCount + 3);
     assertThat(getRaft(nodeA).getSegments().getStarts()).hasSizeGreaterThan(segmentCount + 10);
+  }
+
+  @Test
+  void forgetsLargeAnswersAndRefusesManifestsThatNoCutNeeds() {
+    limitHeap();
+    producer.appendRecord();
+
+    List<Response> responses = IntStream.range(0, 400).mapToObj(index -> {
+      cluster.runFor(Duration.ofMillis(20));
+      return commitOrRefuse(new SnapshotCommand.PublishExternalSnapshot(1, "kind-" + index % 100,
+          "s3://" + "x".repeat(1000), 1, ""));
+    }).toList();
+
+    assertThat(getBudget(nodeE).getUsedBytes()).isLessThan(getBudget(nodeE).getLimitBytes() * 5 / 4);
+    assertThat(responses.get(100)).isInstanceOf(SnapshotResponse.SnapshotPublished.class);
+    assertThat(commitOrRefuse(new SnapshotCommand.PublishExternalSnapshot(1, "other", "s3://x", 1, "")))
+        .matches(StateSizeTest::isLimitExceeded);
+  }
+
+  private Response commitOrRefuse(Command command) {
+    return cluster.awaitResult(sendCommand(cluster.awaitLeader(logId), command));
   }
 
   private static boolean isLimitExceeded(Response response) {
