@@ -13,3 +13,7 @@ majority from the assignments of the standard assignors, and rebalances when it 
 offset but the committed one skips or repeats records. The proxy needs a confirmation only to deny a log.
 
 **Test.** `UnavailablePartitionIT`, `UnavailablePartitionTest`, and `ConsumerContractTest.holderOfAFullLogStarts`.
+
+**Later finds** of independent tests. An HTTP instance still needed every partition that it held; it now keeps the positions of a silent
+one in its state. A consumer that does not follow the log now reads the partitions that open, and then fails. The methods of a reader
+threw `IllegalArgumentException` for a partition that was not open yet, and now throw that partition's failure.

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens the partitions of a consumer that follows its log. One that has no majority or is full is opened later, on a
- * background thread, so that it does not stop the others.
+ * Opens the partitions of a consumer so that one which has no majority or is full does not stop the others. If the
+ * consumer follows its log, a background thread opens that one later.
  */
 final class DeferredPartitions {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionedReader.class);
@@ -36,7 +37,8 @@ final class DeferredPartitions {
   }
 
   /** Calls {@code openPartition}, and keeps a failure that a later attempt may overcome. */
-  void openOrDefer(Response.LogLocation location, Consumer<Response.LogLocation> openPartition) {
+  void openOrDefer(PartitionedReader reader, Response.LogLocation location,
+      Consumer<Response.LogLocation> openPartition) {
     try {
       openPartition.accept(location);
       failures.remove(location);
@@ -45,6 +47,7 @@ final class DeferredPartitions {
         throw e;
       }
       failures.put(location, e);
+      reader.deferPartition(Partitions.findIndex(location.name()).orElse(0), e);
     }
   }
 
@@ -55,14 +58,17 @@ final class DeferredPartitions {
     }
   }
 
-  /** Starts the retries, which end when {@code reader} is closed. Throws if no partition has opened. */
-  void startRetries(PartitionedReader reader, Consumer<Response.LogLocation> openPartition) {
+  /** Throws if no partition has opened. With {@code follow}, starts retries until {@code reader} is closed. */
+  void startRetries(PartitionedReader reader, boolean follow, Consumer<Response.LogLocation> openPartition) {
     if (failures.isEmpty()) {
       return;
     }
     OpenedPartition opened = firstOpened;
     if (opened == null) {
       throw BlockingClient.recreateOnThisThread(failures.values().iterator().next());
+    }
+    if (!follow) {
+      return;
     }
     failures.forEach((location, failure) -> LOGGER.warn("Consumer {} is waiting for log {} after {}: {}",
         Names.quote(opened.consumer().name()), Names.quote(location.name()), failure.getCode(), failure.getMessage()));
@@ -72,7 +78,7 @@ final class DeferredPartitions {
           Thread.sleep(RETRY_DELAY.toMillis());
           List<Response.LogLocation> locations = List.copyOf(failures.keySet());
           PartitionTasks.runAll(locations.size(), index -> {
-            openOrDefer(locations.get(index), location -> {
+            openOrDefer(reader, locations.get(index), location -> {
               // The query waits through the outage, so that the check is recent when the opening fences a holder.
               findStart(location, opened.consumer().name());
               requireHolder(opened);

@@ -26,6 +26,8 @@ public final class PartitionedReader implements AutoCloseable {
   private final BlockingClient client;
   private final Map<Integer, LogReader> readers = new ConcurrentHashMap<>();
   private final Map<Integer, LogConsumer> consumers = new ConcurrentHashMap<>();
+  /** Why each partition of a consumer that is not open yet could not be opened. */
+  private final Map<Integer, TidemarkException> openFailures = new ConcurrentHashMap<>();
   private final Set<Integer> unfinishedPartitions = ConcurrentHashMap.newKeySet();
   private final ReadyPartitions readyPartitions = new ReadyPartitions();
   private final ReadMemory memory;
@@ -79,6 +81,9 @@ public final class PartitionedReader implements AutoCloseable {
     }
     long startNanos = System.nanoTime();
     while (true) {
+      if (unfinishedPartitions.isEmpty()) {
+        openFailures.keySet().forEach(this::requireOpened);
+      }
       int partition = readyPartitions
           .takePartition(isAtEnd() ? 0 : TimeUnit.NANOSECONDS.convert(timeout) - (System.nanoTime() - startNanos));
       if (partition < 0) {
@@ -114,7 +119,7 @@ public final class PartitionedReader implements AutoCloseable {
 
   /** Returns whether all records of all partitions have been returned. Never true for a reader that follows the log. */
   public boolean isAtEnd() {
-    return unfinishedPartitions.isEmpty();
+    return unfinishedPartitions.isEmpty() && openFailures.isEmpty();
   }
 
   /** Calls {@link LogConsumer#checkpoint} for one partition. Needs {@link TidemarkClient#openPartitionedConsumer}. */
@@ -124,6 +129,7 @@ public final class PartitionedReader implements AutoCloseable {
 
   /** Like {@link #checkpoint}, without waiting. */
   public CompletableFuture<Long> checkpointAsync(int partition, long offset) {
+    requireOpened(partition);
     LogConsumer consumer = consumers.get(partition);
     if (consumer == null) {
       throw new IllegalStateException(
@@ -138,6 +144,11 @@ public final class PartitionedReader implements AutoCloseable {
     closed = true;
     readyPartitions.fail(TidemarkException.of(ErrorCode.CLOSED, "the reader is closed"));
     readers.values().forEach(LogReader::close);
+  }
+
+  /** Makes the methods for {@code partition} throw {@code failure} until it is added, and a poll after all others. */
+  void deferPartition(int partition, TidemarkException failure) {
+    openFailures.put(partition, failure);
   }
 
   boolean isClosed() {
@@ -169,6 +180,7 @@ public final class PartitionedReader implements AutoCloseable {
 
   void addReader(int partition, LogReader reader) {
     readers.put(partition, reader);
+    openFailures.remove(partition);
     if (closed) {
       reader.close();
     }
@@ -198,7 +210,15 @@ public final class PartitionedReader implements AutoCloseable {
     }
   }
 
+  private void requireOpened(int partition) {
+    TidemarkException failure = openFailures.get(partition);
+    if (failure != null) {
+      throw BlockingClient.recreateOnThisThread(failure);
+    }
+  }
+
   private LogReader getReader(int partition) {
+    requireOpened(partition);
     LogReader reader = readers.get(partition);
     if (reader == null) {
       throw new IllegalArgumentException(

@@ -124,6 +124,10 @@ public final class ReadOptions {
         value.requireValid());
   }
 
+  boolean isFollowing() {
+    return follow;
+  }
+
   /** Returns the name of the consumer to open. */
   String getConsumerName() {
     if (!filter.matchesAll()) {

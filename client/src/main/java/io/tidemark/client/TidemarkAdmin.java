@@ -281,7 +281,7 @@ public final class TidemarkAdmin {
         registration.filter(), registration.shardCount());
     ConsumerInfo consumer = new PartitionCommands(client, logName).registerConsumer(command.withScopeOf(logName));
     if (consumer.filter().matchesAll() && (command.shardCount() > 0 || !command.filter().matchesAll())) {
-      throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "an older release has registered consumer "
+      throw TidemarkException.of(ErrorCode.OUTCOME_UNKNOWN, "an older release has registered consumer "
           + Names.quote(consumer.name()) + " without its filter or shards; unregister it, and upgrade every node");
     }
     return consumer;

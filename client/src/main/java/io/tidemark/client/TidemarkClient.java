@@ -159,8 +159,9 @@ public final class TidemarkClient implements AutoCloseable {
   }
 
   /**
-   * Like {@link #openConsumer(String, ReadOptions)}, for one instance that takes over all partitions of a log. If it
-   * follows the log and some partitions open, it takes over each that has no majority or is full as soon as it can.
+   * Like {@link #openConsumer(String, ReadOptions)}, for one instance that takes over all partitions of a log. It opens
+   * even if some have no majority or are full. If it follows the log, it takes those over as soon as it can; otherwise
+   * a poll throws their failure after the records of the others.
    */
   public PartitionedReader openPartitionedConsumer(String logName, ReadOptions options) {
     var deferred = new DeferredPartitions(client);
@@ -170,14 +171,9 @@ public final class TidemarkClient implements AutoCloseable {
       reader.addConsumer(Partitions.findIndex(location.name()).orElse(0), consumer);
       deferred.recordOpening(location, consumer.getInfo());
     };
-    PartitionedReader opened = PartitionedReader.open(client, logName, (reader, location) -> {
-      if (options.createSpec(client, location, 0).follow()) {
-        deferred.openOrDefer(location, partition -> openPartition.accept(reader, partition));
-      } else {
-        openPartition.accept(reader, location);
-      }
-    });
-    deferred.startRetries(opened, partition -> openPartition.accept(opened, partition));
+    PartitionedReader opened = PartitionedReader.open(client, logName,
+        (reader, location) -> deferred.openOrDefer(reader, location, found -> openPartition.accept(reader, found)));
+    deferred.startRetries(opened, options.isFollowing(), partition -> openPartition.accept(opened, partition));
     return opened;
   }
 

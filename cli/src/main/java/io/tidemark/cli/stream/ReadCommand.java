@@ -182,7 +182,16 @@ public final class ReadCommand extends LogCommand {
         : client.openPartitionedConsumer(logName, options));
     var checkpoints = new PartitionCheckpoints(reader);
     while (remainingCount > 0 && !reader.isAtEnd()) {
-      PartitionBatch batch = reader.poll(POLL_TIMEOUT).orElse(null);
+      PartitionBatch batch;
+      try {
+        batch = reader.poll(POLL_TIMEOUT).orElse(null);
+      } catch (TidemarkException e) {
+        // A partition that could not be opened fails last, and the delivered records of the others still count.
+        if (!follow) {
+          checkpoints.awaitCheckpoints();
+        }
+        throw e;
+      }
       if (batch != null) {
         printer.setPartition(batch.partition(), true);
         printBatch(batch.records(), reader.getPositionToken(batch.partition()), printer);

@@ -71,7 +71,7 @@ class UnavailablePartitionIT {
 
   @Test
   void instancesReadTheOtherPartitionsAndRemovalWithATokenCanBeRepeated() throws IOException {
-    List.of("indexer", "exporter", "retired", "resumed")
+    List.of("indexer", "exporter", "retired", "resumed", "printed")
         .forEach(name -> admin.registerConsumer("orders", ConsumerRegistration.fromFloor(name)));
     ReadOptions resumedOptions = ReadOptions.fromCheckpoint("resumed");
     PositionToken token = admin.getPositionToken("orders", "retired");
@@ -86,6 +86,9 @@ class UnavailablePartitionIT {
         PartitionedReader reader =
             shortTimeoutClient.openPartitionedConsumer("orders", ReadOptions.fromCheckpoint("exporter").follow(true))) {
       assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(0);
+      assertThatThrownBy(() -> reader.getNextOffset(1)).isInstanceOf(TidemarkException.class);
+      CommandResult read = cluster.runCommand("read orders --consumer printed --commit=on-write --timeout 4s --json");
+      assertThat(read.parseLines()).extracting(line -> line.has("error")).containsExactly(false, true);
       assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
       assertThat(consumer.getPartition()).isZero();
       assertThatThrownBy(() -> shortTimeoutClient.getAdmin(token).unregisterConsumer("orders", "retired"))
