@@ -35,9 +35,13 @@ public interface ReplicaHost {
   /** Like {@link #requestDrain}, but the only method that any thread may call. */
   default void requestDrainFromAnyThread() {}
 
-  /** Runs a long computation outside the event loop. {@code task} must not touch the replica, nor throw. */
-  default void runInBackground(Runnable task) {
+  /**
+   * Runs a long computation outside the event loop; {@code task} must not touch the replica. Even if that throws or the
+   * replica has closed, {@code onDone} then runs on the event loop, followed by a drain.
+   */
+  default void runInBackground(Runnable task, Runnable onDone) {
     task.run();
+    onDone.run();
   }
 
   /** Returns whether many logs compete for the host, so that fewer messages are worth more than an earlier one. */

@@ -13,9 +13,7 @@ public interface ReplicationMemory {
   void addBytes(long cachedDeltaBytes, long unflushedDeltaBytes);
 
   /** Returns the budget for the sessions, consumers and answers of all replicas. */
-  default StateBudget getStateBudget() {
-    return new StateBudget(Integer.MAX_VALUE);
-  }
+  StateBudget getStateBudget();
 
   /** Returns the heap of the node's tables for key conditions. */
   default KeyMemory getKeyMemory() {

@@ -6,7 +6,6 @@ import io.tidemark.protocol.model.ConditionRefusal;
 import io.tidemark.protocol.record.LargeBatchPermits;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * Removes the refused records from a compressed batch outside the event loop, since that can take most of a second. It
@@ -15,20 +14,15 @@ import java.util.concurrent.CompletableFuture;
 final class BatchRewrite {
   private final Proposal.Batch original;
   private final List<ConditionRefusal> refusals;
-  private final CompletableFuture<Optional<Proposal.Batch>> remainder;
+  /** Written by the background task, and read only once {@code isDone}. */
+  private Optional<Proposal.Batch> remainder = Optional.empty();
+  private boolean isDone;
+  private boolean isDiscarded;
 
   BatchRewrite(Proposal.Batch original, List<ConditionRefusal> refusals, ReplicaHost host) {
     this.original = original;
     this.refusals = refusals;
-    remainder = CompletableFuture.supplyAsync(() -> {
-      LargeBatchPermits.acquirePermit();
-      try {
-        return original.removeRecords(refusals);
-      } finally {
-        LargeBatchPermits.releasePermit();
-      }
-    }, host::runInBackground).exceptionally(_ -> Optional.empty());
-    var _ = remainder.thenRun(host::requestDrainFromAnyThread);
+    host.runInBackground(this::removeRecords, this::onDone);
   }
 
   /** Returns the proposal, whose bytes must not be used. */
@@ -41,15 +35,34 @@ final class BatchRewrite {
   }
 
   boolean isDone() {
-    return remainder.isDone();
+    return isDone;
   }
 
   /** Passes on the batch of the remaining records; empty if there was no memory for it. Requires {@link #isDone}. */
   Optional<Proposal.Batch> takeRemainder() {
-    return remainder.join();
+    return remainder;
   }
 
   void discardRemainder() {
-    var _ = remainder.thenAccept(result -> result.ifPresent(batch -> batch.bytes().release()));
+    isDiscarded = true;
+    if (isDone) {
+      remainder.ifPresent(batch -> batch.bytes().release());
+    }
+  }
+
+  private void removeRecords() {
+    LargeBatchPermits.acquirePermit();
+    try {
+      remainder = original.removeRecords(refusals);
+    } finally {
+      LargeBatchPermits.releasePermit();
+    }
+  }
+
+  private void onDone() {
+    isDone = true;
+    if (isDiscarded) {
+      discardRemainder();
+    }
   }
 }

@@ -14,7 +14,33 @@ import java.util.Optional;
 
 /** A host with a manual clock and no randomness, which records the effects of a replica in their order. */
 final class RecordingHost implements ReplicaHost, CampaignPermit, DurabilityMarkerStore {
-  private static final class UnlimitedMemory implements ReplicationMemory {
+  private static final class UnlimitedMemory implements ReplicationMemory, StateBudget {
+    @Override
+    public StateBudget getStateBudget() {
+      return this;
+    }
+
+    @Override
+    public long getUsedBytes() {
+      return 0;
+    }
+
+    @Override
+    public long getShareBytes() {
+      return getLimitBytes();
+    }
+
+    @Override
+    public boolean hasTooManyCopies() {
+      return false;
+    }
+
+    @Override
+    public void addCopyBytes(long deltaBytes) {}
+
+    @Override
+    public void addUsage(long deltaBytes, int deltaReplicaCount) {}
+
     @Override
     public long getLimitBytes() {
       return Integer.MAX_VALUE;

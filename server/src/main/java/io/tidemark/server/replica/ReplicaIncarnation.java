@@ -267,8 +267,19 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   @Override
-  public void runInBackground(Runnable task) {
-    setup.environment().computeExecutor().execute(task);
+  public void runInBackground(Runnable task, Runnable onDone) {
+    setup.environment().computeExecutor().execute(() -> {
+      try {
+        task.run();
+      } catch (RuntimeException | OutOfMemoryError e) {
+        LOGGER.error("log {}: a background task failed", setup.descriptor().name(), e);
+      } finally {
+        eventLoop.execute(() -> {
+          onDone.run();
+          requestDrain();
+        });
+      }
+    });
   }
 
   private void queueDrain() {

@@ -14,7 +14,7 @@ final class AtomicReplicationMemory implements ReplicationMemory {
   private final KeyMemory keyMemory;
 
   AtomicReplicationMemory(long limitBytes, long keyTableLimitBytes, long stateLimitBytes) {
-    stateBudget = new StateBudget(stateLimitBytes);
+    stateBudget = new AtomicStateBudget(stateLimitBytes);
     this.limitBytes = limitBytes;
     keyMemory = new KeyMemory(keyTableLimitBytes);
   }
