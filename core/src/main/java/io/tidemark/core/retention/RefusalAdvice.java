@@ -49,7 +49,10 @@ final class RefusalAdvice {
 
   /** Returns a clause with the next step. */
   String describeRemedy() {
-    String budgetRemedy = ", or " + SnapshotCommands.describeBudgetRemedy(data);
+    String budgetRemedy = ", or " + SnapshotCommands.describeBudgetRemedy(data)
+        + (data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes()
+            ? "; if the disks have room, check the controller with 'tidemark log status tidemark.metadata'"
+            : "");
     if (findFirstHolder().filter(FloorLimit::isArchive).isPresent()) {
       String problem = data.archive.orElseThrow().problem();
       return "make the archive's store available or faster" + budgetRemedy

@@ -51,7 +51,7 @@ public final class RetentionPlanner {
       return Optional.empty();
     }
     boolean isAwaitingBudget = input.mayAwaitBudget()
-        && (data.archive.isPresent() || data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes());
+        && (data.archive.isPresent() || canGrow());
     return planPrefixTruncation().or(this::planRefusalEnd)
         .or(() -> isAwaitingBudget ? Optional.empty() : planEviction().or(this::planRefusalStart));
   }
@@ -76,6 +76,15 @@ public final class RetentionPlanner {
     return data.archive.isEmpty() && data.canGrow && data.budget.settings().maxBytes() == 0
         && (retainBytes == 0 || extent.getStoredBytesFrom(data.floorOffset) <= retainBytes)
         && getUsedBytes(input.tailBytePosition()) <= data.budget.totalBytes() && planPrefixTruncation().isPresent();
+  }
+
+  /** Returns whether the log is at the eviction threshold without the waiting append, and the disks had room. */
+  public boolean isFullAndCanGrow() {
+    return canGrow() && getUsedBytes(input.tailBytePosition()) >= data.getEvictionBytes();
+  }
+
+  private boolean canGrow() {
+    return data.canGrow && data.budget.settings().maxBytes() != data.budget.totalBytes();
   }
 
   private Optional<LeaderCommand> planPrefixTruncation() {

@@ -35,6 +35,11 @@ final class PlannerDriver {
   private static final Logger LOGGER = LoggerFactory.getLogger(PlannerDriver.class);
   /** How long a log that shares space waits for a larger budget. The data path must not depend on the controller. */
   private static final long BUDGET_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  /**
+   * The same for a refusal, which unlike an eviction unblocks no append, and ends the producers' retries. A new
+   * controller must fence every log on a node before one can grow.
+   */
+  private static final long REFUSAL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(20);
 
   private final ReplicaAccess replica;
   private final UploadCoordinator uploads;
@@ -82,7 +87,8 @@ final class PlannerDriver {
       RetentionPlanner planner = createPlanner(leader, blockedBytePosition);
       trackPressure(planner.isUnderPressure());
       if (!planner.isTrimAvoidable() || !trimDelay.deferTrim(state.getBudgetBytes(), replica.getNanoTime())) {
-        planner.planNextCommand().ifPresent(this::proposeCommand);
+        planner.planNextCommand().filter(command -> !isPrematureRefusal(command, planner))
+            .ifPresent(this::proposeCommand);
       }
     }
     if (!sealPending && state.getDecisions().isPageDue()) {
@@ -241,6 +247,11 @@ final class PlannerDriver {
             && budgetRequests.addUpload(begin.sizeBytes(), budgetBytes, state.getGrantedBytes(), replica.getNanoTime());
     updateRequestedBudget(0);
     return awaitsBudget;
+  }
+
+  private boolean isPrematureRefusal(LeaderCommand command, RetentionPlanner planner) {
+    return command instanceof LeaderCommand.StartRefusal && planner.isFullAndCanGrow() && pressure != null
+        && replica.getNanoTime() - pressure.startNanos() < REFUSAL_TIMEOUT_NANOS;
   }
 
   /** A rejected batch is reported only when it is retried, so pressure ends only with progress or a new budget. */
