@@ -322,6 +322,7 @@ class StaleStateTest(BrowserTestCase):
         self.wait_for_text("body", "is unavailable")
         self.assertRegex(self.find_one("body").text, r"Archive\s+file:///dev/null/a\s+Archived up to .* Lag\s+0\s")
         self.wait_for_text("#summary", "archive failing")
+        self.wait_for_text("#holders", "Uploads resume by themselves")
 
     def test_pager_counts_only_the_logs_that_still_exist(self):
         for log in self.api.call("GET", "logs"):
@@ -369,6 +370,7 @@ class StaleStateTest(BrowserTestCase):
 
         self.wait_for_text("#summary", "no majority")
         self.assertNotIn("B/s", self.find_one("#summary").text)
+        self.assertRegex(self.find_one("#summary").text, r"(?i)visible\s+at least \d")
         self.assertNotIn("reader", self.find_one("#checkpoints").text)
         self.assertNotRegex(self.find_one("#consumer-rows").text, AGE_PATTERN)
         for card in ("consumers", "forecast", "holders", "decisions"):
@@ -396,6 +398,75 @@ class StaleStateTest(BrowserTestCase):
         self.find_one("[name=local]").click()
         self.find_one("#record-viewer button").click()
         self.wait_for_text("#record-viewer tbody tr", "xxx")
+
+
+class FiguresTest(BrowserTestCase):
+    """Each figure and suggestion means what it says."""
+
+    @classmethod
+    def setUpClass(cls):
+        cls.cluster = Cluster("--nodes", 1, "--footprint", "small", port_offset=80)
+        cls.addClassCleanup(cls.cluster.close)
+        cls.address = cls.cluster.get_node(1)["http_address"]
+        cls.start_browser()
+
+    def setUp(self):
+        self.api = ApiClient(self.address)
+        self.addCleanup(self.api.connection.close)
+
+    def create_log(self, log_name, **fields):
+        self.api.call("POST", "logs", {"log": log_name, "settings": {"max-bytes": "2MiB", "snapshot-policy": "position"}, **fields})
+
+    def open_page(self, fragment):
+        self.browser.get("about:blank")
+        self.browser.get(f"http://{self.address}/#/{fragment}")
+
+    def test_evicted_consumer_has_no_lag(self):
+        self.create_log("evicting")
+        self.api.call("POST", "logs/evicting/consumers", {"name": "mailer", "from": 0})
+        self.api.call("POST", "logs/evicting/records", [{"value": "x"}] * 7)
+        self.open_page("logs/evicting")
+        self.wait_for_text("#consumer-lag-chart .series", "mailer 7")
+        self.api.call_with_token("POST", "logs/evicting/consumers/mailer/evict", {"reason": "retired"})
+        self.wait_until(lambda: self.api.call("GET", "logs/evicting/history")["points"][-1]["consumer_lags"] == [],
+                        "the history still lists the consumer")
+        self.open_page("logs/evicting")
+        self.wait_for_text("#consumer-lag-chart .series", "mailer –")
+
+    def test_lost_history_does_not_show_that_no_replica_was_slow(self):
+        self.create_log("restarted")
+        self.open_page("logs/restarted")
+        self.wait_until(lambda: self.find_one("#replica-lag-chart").text, "no point is recorded")
+        self.browser.execute_script(LOST_HISTORY_SCRIPT)
+        self.wait_for_text("#replica-lag-chart", "Unknown for")
+        self.assertNotIn("No replica was slow", self.find_one("#replica-lag-chart").text)
+
+    def test_first_page_of_a_partitioned_log_is_not_called_the_latest(self):
+        self.create_log("split", partitions=2)
+        for partition in range(2):
+            self.api.call("POST", f"logs/split:{partition}/records", [{"value": "x"}] * 60)
+        self.open_page("logs/split/records")
+        self.wait_for_text("#record-viewer .pager", "50 records: the oldest")
+        self.assertEqual(self.find_one("[name=from]").get_attribute("placeholder"), "oldest")
+        self.find_one("#partitions-link").click()
+        self.wait_for_text("#logs", "Partitions of split")
+
+    def test_no_eviction_is_suggested_for_current_shards(self):
+        self.create_log("sharded")
+        self.api.call("POST", "logs/sharded/consumers", {"name": "indexer", "from": 0, "shards": 2})
+        self.open_page("logs/sharded")
+        self.wait_for_text("#holders", "indexer:1 is current")
+        self.assertEqual(self.find_all("#holders .command"), [])
+
+    def test_full_log_is_not_healthy_and_forecasts_no_cut(self):
+        self.create_log("full")
+        self.api.call("POST", "logs/full/consumers", {"name": "audit", "from": 0})
+        self.wait_until(lambda: self.api.send_request("POST", "logs/full/records", [{"value": "x" * 100_000}])[1]
+                        .get("error") == "DISK_FULL", "the log does not fill")
+        self.open_page("logs/full")
+        self.wait_for_text("#forecast tbody tr", "once the floor is released")
+        self.open_page("?search=full")
+        self.wait_for_text("#logs tbody td:nth-child(2)", "refusing appends")
 
 
 class SignInTest(BrowserTestCase):
@@ -454,6 +525,19 @@ new MutationObserver(() => {
   window.hasShownMixture ||= document.getElementById('summary').textContent.includes('4,321')
     && page.textContent.includes('predecessor');
 }).observe(page, {subtree: true, childList: true, characterData: true});
+"""
+
+# Gives the page the history that followers have after their leader has restarted.
+LOST_HISTORY_SCRIPT = """
+const originalFetch = window.fetch;
+window.fetch = async (url, options) => {
+  const response = await originalFetch(url, options);
+  if (!url.includes('/history')) return response;
+  const history = await response.json();
+  const [first] = history.points;
+  history.points.unshift({...first, start_millis: first.start_millis - 5000, end_millis: first.start_millis, replica_lags: null});
+  return Response.json(history);
+};
 """
 
 TEXT_RECORDER_SCRIPT = """

@@ -48,12 +48,11 @@ public final class RetentionExplainer {
     return data.consumers.values().stream().map(this::describeConsumer).toList();
   }
 
-  /** Returns the registered consumers that are not at the end of the log. */
+  /** Returns the lags of the registered consumers. */
   public Stream<HistoryPoint.ConsumerLag> streamConsumerLags() {
-    return data.consumers.values().stream()
-        .filter(consumer -> consumer.isRegistered() && consumer.getCheckpointOffset() < extent.getEndOffset())
+    return data.consumers.values().stream().filter(ConsumerRecord::isRegistered)
         .map(consumer -> new HistoryPoint.ConsumerLag(consumer.name(),
-            extent.getEndOffset() - consumer.getCheckpointOffset()));
+            Math.max(0, extent.getEndOffset() - consumer.getCheckpointOffset())));
   }
 
   /** Returns the {@link Response.Eviction} that evicting a consumer would give, or the {@link Failure}. */

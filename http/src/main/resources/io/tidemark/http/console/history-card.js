@@ -3,7 +3,7 @@
 import { fetchJson, startPolling } from './api.js';
 import { createLinearAxis, createLogarithmicAxis, findPointerFraction, renderChart } from './chart.js';
 import { createBadge, createCard, createHtml, createNote } from './dom.js';
-import { formatClock, formatCompact, formatCount, formatLatency, formatSize } from './format.js';
+import { formatClock, formatCompact, formatCount, formatDuration, formatLatency, formatSize } from './format.js';
 
 const RANGES = [['1h', 'Last hour'], ['15m', 'Last 15 minutes'], ['5m', 'Last 5 minutes']];
 const MIN_RANGE_MILLIS = 60_000;
@@ -127,7 +127,7 @@ function nameSlowReplicas(history, isCurrent, status) {
   const slowLags = isCurrent ? listSlowReplicas(history) : [];
   if (slowLags.length > 0) {
     return slowLags.map((lag) => [createBadge(`node ${lag.node_id} is ${describeState(lag.node_id)}`, 'warning'),
-      ` at least ${formatCount(lag.lag_records, 'record')} behind `]);
+      ` ${formatCount(lag.lag_records, 'record')} behind in the last step `]);
   }
   const recentPoints = history.points.filter((point) => point.replica_lags && history.to_millis - point.end_millis < MIN_RANGE_MILLIS);
   const [slowest] = history.node_ids.map((nodeId) => ({
@@ -142,16 +142,20 @@ function nameSlowReplicas(history, isCurrent, status) {
   if (peak?.lag_millis >= SUSTAINED_LAG_MILLIS) {
     return `Slowest: node ${peak.node_id}, ${formatLatency(peak.lag_millis)} behind at ${formatClock(peak.point.end_millis)}`;
   }
-  return history.points.some((point) => point.replica_lags) && 'No replica was slow.';
+  // Only a leader records lags, and its restart loses them.
+  const { points } = history;
+  const unknownMillis = points.at(-1).end_millis - points[0].start_millis
+    - points.filter((point) => point.replica_lags).reduce((sum, point) => sum + point.end_millis - point.start_millis, 0);
+  return unknownMillis > 0 ? `Unknown for ${formatDuration(unknownMillis)}, which no leader's history covers.`
+    : `No replica was slow from ${formatClock(points[0].start_millis)} to ${formatClock(points.at(-1).end_millis)}.`;
 }
 
-/** A point lists only the highest lags. A shorter list proves that all other consumers were at the end. */
+/** A point lists only the highest lags. Another consumer may have been evicted, so its lag is unknown. */
 function describeConsumerLag(points) {
   const sortLags = (lags) => lags.toSorted((first, second) => second.lag_records - first.lag_records);
   const names = new Set([...sortLags(points.at(-1).consumer_lags), ...sortLags(points.flatMap((point) => point.consumer_lags))]
-    .map((lag) => lag.name));
-  const getLag = (point, name) => point.consumer_lags.find((lag) => lag.name === name)?.lag_records
-    ?? (point.consumer_lags.length < MAX_CONSUMER_COUNT ? 0 : null);
+    .filter((lag) => lag.lag_records > 0).map((lag) => lag.name));
+  const getLag = (point, name) => point.consumer_lags.find((lag) => lag.name === name)?.lag_records;
   return {
     id: 'consumer-lag-chart',
     title: 'Consumer lag, records',
@@ -159,6 +163,6 @@ function describeConsumerLag(points) {
       .map((name, color) => ({ name, color, getValue: (point) => getLag(point, name) })),
     createAxis: (values) => createLinearAxis(Math.max(2, ...values)),
     formatValue: formatCompact,
-    note: names.size === 0 && createNote('No consumer was behind.'),
+    note: names.size === 0 && createNote('No consumer was behind at the end of a step.'),
   };
 }

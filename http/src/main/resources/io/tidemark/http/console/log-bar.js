@@ -97,10 +97,10 @@ function drawRecords(status, retention, { left, right, getX }, height) {
     drawRange(left, safeX, BAR_TOP, BAR_HEIGHT, 'releasable', `Can be cut up to offset ${formatInteger(safeLimit)}`),
     drawRange(safeX, visibleX, BAR_TOP, BAR_HEIGHT, 'pinned', `Pinned from offset ${formatInteger(safeLimit)}`),
     drawWatermark(left, 'floor-line'),
-    drawText(left, height - 3, 'floor-label', `floor ${formatInteger(status.floor_offset)}`, 'start'),
+    drawText(left, height - 3, 'floor-label', `floor ${status.confirmed ? '' : '≥ '}${formatInteger(status.floor_offset)}`, 'start'),
     drawWatermark(visibleX, 'commit-line'),
     status.visible_offset > status.floor_offset
-      && drawText(right, height - 3, 'commit-label', `visible ${formatInteger(status.visible_offset)}`, 'end'),
+      && drawText(right, height - 3, 'commit-label', `visible ${status.confirmed ? '' : '≥ '}${formatInteger(status.visible_offset)}`, 'end'),
     drawCaption(left, safeX, 'releasable-caption', status.archived_offset == null ? 'can be cut' : 'archived'),
     retention?.holders.length > 0
       && drawCaption(safeX, visibleX, 'pinned-caption', `${formatSize(retention.holders[0].pinned_bytes)} pinned`));

@@ -109,14 +109,16 @@ export function showLogPage(page, logName, signal) {
 function renderSummary(logName, statusResult, retention, history) {
   const status = getCurrentValue(statusResult);
   const createFigure = (label, text) => createHtml('div', {}, createHtml('dt', {}, label), createHtml('dd', {}, text ?? '–'));
+  // Without a majority, the replicas that answer may be behind.
+  const formatOffset = (offset) => (status?.confirmed === false ? 'at least ' : '') + formatInteger(offset);
   return [createLogTitle(logName), createLogTabs(logName, 'Overview'),
     createHtml('div', { class: 'inline' }, statusResult.error && createBadge('not current', 'critical'),
       status && createHealthBadges(status, retention, history)),
     statusResult.value && createHtml('dl', {},
       createFigure('Leader', status && (status.leader_id ? `node ${status.leader_id}, term ${status.term}` : 'none')),
       createFigure('Appending', retention && `${formatSize(retention.append_bytes_per_second)}/s`),
-      createFigure('Floor', formatInteger(status?.floor_offset)),
-      createFigure('Visible', formatInteger(status?.visible_offset)),
+      createFigure('Floor', formatOffset(status?.floor_offset)),
+      createFigure('Visible', formatOffset(status?.visible_offset)),
       createFigure('Commit', formatInteger(status?.commit_offset)))];
 }
 

@@ -21,12 +21,18 @@ export function describeHolder(holder) {
   return holder.type === 'snapshot' ? `${holder.exists ? 'newest' : 'missing'} snapshot ${holder.name}`.trim() : holder.name;
 }
 
+/** A log cuts as soon as it can, so one that stays above the threshold is waiting. */
+function describeCutTime({ millis_until_cut: millis, holders: [holder], retain_bytes: retainBytes }) {
+  if (millis !== 0) return formatTimeUntil(millis);
+  return holder?.pinned_bytes > retainBytes ? 'once the floor is released' : 'once a segment is free';
+}
+
 export function renderForecast(retention, isCurrent) {
   const getPercentage = (bytes) => `${Math.min(100, 100 * bytes / retention.budget_bytes)}%`;
   const thresholds = [
-    ['Cut', retention.retain_bytes, retention.millis_until_cut],
-    ['Evict consumers', retention.eviction_bytes, retention.millis_until_eviction],
-    ['Refuse appends', retention.refusal_bytes, retention.millis_until_refusal]];
+    ['Cut', retention.retain_bytes, describeCutTime(retention)],
+    ['Evict consumers', retention.eviction_bytes, formatTimeUntil(retention.millis_until_eviction)],
+    ['Refuse appends', retention.refusal_bytes, formatTimeUntil(retention.millis_until_refusal)]];
   return [
     createHtml('p', { class: 'headline' }, createHtml('strong', {}, formatSize(retention.used_bytes)),
       ` of ${formatSize(retention.budget_bytes)} (${Math.floor(100 * retention.used_bytes / retention.budget_bytes)}%)`),
@@ -35,7 +41,7 @@ export function renderForecast(retention, isCurrent) {
       createSvg('rect', { class: getSeverity(retention), y: 3, width: getPercentage(retention.used_bytes), height: 14, rx: 3 }),
       thresholds.map(([, bytes]) => createSvg('line', { x1: getPercentage(bytes), x2: getPercentage(bytes), y2: 20 }))),
     createTable(['Action', 'At#', 'When#'],
-      thresholds.map(([action, bytes, millis]) => [action, formatSize(bytes), isCurrent ? formatTimeUntil(millis) : '–'])),
+      thresholds.map(([action, bytes, time]) => [action, formatSize(bytes), isCurrent ? time : '–'])),
     isCurrent && createNote(retention.next_action)];
 }
 
@@ -57,10 +63,22 @@ export function renderHolders({ holders, retain_bytes: retainBytes, archive }, i
   return [
     createTable(['Holder', '', 'Pinned#'], holders.slice(0, MAX_HOLDER_COUNT).map((holder) => [
       createClippedText(describeHolder(holder)), isCurrent && createTrendBadge(holder.trend), formatSize(holder.pinned_bytes)])),
-    blockers.length > 1 && createNote('Releasing only one of these may free nothing.'),
-    blockers.map((holder) => [
-      createNote(`To release ${describeHolder(holder)}`, holder.owner && ` (owner: ${holder.owner})`, ':'),
-      holder.commands.map((command) => createHtml('code', { class: 'command' }, command))])];
+    blockers.filter((holder) => !isHarmless(holder, retainBytes)).length > 1 && createNote('Releasing only one of these may free nothing.'),
+    blockers.map((holder) => renderRemedy(holder, retainBytes))];
+}
+
+function isHarmless(holder, retainBytes) {
+  return holder.trend === 'current' && holder.pinned_bytes <= retainBytes;
+}
+
+function renderRemedy(holder, retainBytes) {
+  const subject = [describeHolder(holder), holder.owner && ` (owner: ${holder.owner})`];
+  if (isHarmless(holder, retainBytes)) return createNote(subject, ' is current, and needs no release.');
+  const commands = holder.commands.map((command) => createHtml('code', { class: 'command' }, command));
+  if (holder.type !== 'archive') return [createNote('To release ', subject, ':'), commands];
+  return [createNote('Uploads resume by themselves once the store is available. ', commands.length > 0
+    ? 'To stop archiving, and delete the records that only the archive has:'
+    : 'Archiving cannot be stopped while a consumer or snapshot needs records that only the archive has.'), commands];
 }
 
 export function renderDecisions(decisions) {

@@ -11,7 +11,7 @@ const MAX_NAMED_REPLICAS = 2;
 /** A row is {log, status, retention}. The last two are undefined unless a current answer exists. */
 export function createLogTable(rows) {
   return createTable(['Log', 'Health', 'Leader', 'Budget use', 'Used#', 'Budget#', 'Appending#', 'Floor held by', 'Archive', 'Refusal'],
-    rows.map(({ log, status, retention }) => [createNameCell(log), createHealthCell(status),
+    rows.map(({ log, status, retention }) => [createNameCell(log), createHealthCell(status, retention),
       status?.leader_id ? `node ${status.leader_id}` : '–',
       ...createRetentionCells(status?.confirmed === false && !retention?.error ? undefined : retention)]));
 }
@@ -21,7 +21,7 @@ function createNameCell(log) {
     log.partitions && createHtml('a', { class: 'muted', href: formatListUrl({ name: log.log }) }, `of ${log.partitions} partitions`));
 }
 
-function createHealthCell(status) {
+function createHealthCell(status, retention) {
   if (!status) return createHtml('span', { class: 'muted' }, 'unknown');
   if (status.error) return createHtml('span', { title: status.message }, createBadge(status.error, 'critical'));
   const impaired = status.replicas.filter((replica) => getReplicaSeverity(replica) !== 'good');
@@ -29,6 +29,8 @@ function createHealthCell(status) {
     `${replicas.length > MAX_NAMED_REPLICAS ? `${replicas.length} nodes`
       : `node ${replicas.map((replica) => replica.node_id).join(', ')}`} ${formatEnum(state)}`).join('; ');
   if (!status.confirmed) return createBadge(['no majority', text].filter(Boolean).join(': '), 'critical');
+  const problem = retention?.refusing_appends ? 'refusing appends' : retention?.archive?.problem && 'archive failing';
+  if (problem) return createBadge([problem, text].filter(Boolean).join(': '), 'critical');
   return impaired.length > 0 ? createBadge(text, 'warning') : createBadge('healthy', 'good');
 }
 

@@ -3,7 +3,7 @@
 import { ApiError, convertError, fetchJson, streamLines } from './api.js';
 import { createBadge, createHtml, createNote, createTable, updateChildren } from './dom.js';
 import { formatCount, formatInteger, formatTimestamp } from './format.js';
-import { createLogTabs, createLogTitle, formatQuery, formatRecordsUrl } from './links.js';
+import { createLogTabs, createLogTitle, formatListUrl, formatQuery, formatRecordsUrl } from './links.js';
 
 const PAGE_SIZE = 50;
 const PREVIEW_LENGTH = 300;
@@ -26,7 +26,7 @@ export function showRecordsPage(page, logName, parameters, signal) {
     location.hash = formatRecordsUrl(logName, new FormData(form));
     if (location.hash === oldHash) window.dispatchEvent(new HashChangeEvent('hashchange'));
   });
-  readPage(logName, parameters, signal, table.tBodies[0], pager).catch((failure) => {
+  readPage(logName, parameters, signal, form, table.tBodies[0], pager).catch((failure) => {
     const error = convertError(failure);
     problem.hidden = false;
     updateChildren(problem, `${error.code}: ${error.message}`);
@@ -56,9 +56,10 @@ async function fetchStatus(path, signal) {
   }
 }
 
-async function readPage(logName, parameters, signal, tableBody, pager) {
+async function readPage(logName, parameters, signal, form, tableBody, pager) {
   const path = `logs/${encodeURIComponent(logName)}`;
   const status = await fetchStatus(path, signal);
+  if (!status) form.elements.from.placeholder = 'oldest';
   const getPageStart = (endOffset) => Math.max(status.floor_offset, endOffset - PAGE_SIZE);
   const [key, local] = ['key', 'local'].map((name) => parameters.get(name) ?? '');
   // Offsets and times may be pasted as the console shows them: with commas, and in UTC without a zone.
@@ -96,7 +97,9 @@ async function readPage(logName, parameters, signal, tableBody, pager) {
   const createPageLink = (id, text, offset) =>
     createHtml('a', { id, class: 'button', href: formatRecordsUrl(logName, { from: offset, key, local }) }, text);
   updateChildren(pager, !status
-    ? createNote(`${formatCount(rowCount, 'record')} of all partitions.`, isFull && ' Open one partition to page through it.')
+    ? [createNote(formatCount(rowCount, 'record'), isFull
+      ? ': the oldest of the partitions that answered first. Open a partition for its latest records.' : ' of all partitions.'),
+    createHtml('a', { id: 'partitions-link', class: 'button', href: formatListUrl({ name: logName }) }, 'Partitions')]
     : [createNote(`${formatCount(rowCount, 'record')}${key && ' with this key'} from offset ${formatInteger(firstOffset)} to `
       + `${isFull ? formatInteger(nextOffset - 1) : 'the end'}. The floor is ${formatInteger(status.floor_offset)}.`),
     !key && firstOffset > status.floor_offset && createPageLink('older-records', 'Older', getPageStart(firstOffset)),

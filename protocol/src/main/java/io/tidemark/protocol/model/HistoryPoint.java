@@ -8,7 +8,7 @@ import java.util.Optional;
  *
  * @param leaderId the leader that the replica knew at the end, or 0
  * @param latency present if the replica led and acknowledged a batch
- * @param replicaLags the voters that lacked committed records at the end; absent unless the replica led
+ * @param replicaLags the highest lag of each voter that lacked committed records; absent unless the replica led
  * @param consumerLags the few consumers that were furthest behind at the end
  */
 public record HistoryPoint(long startMillis, long endMillis, long term, int leaderId, long recordCount, long byteCount,

@@ -16,7 +16,6 @@ import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.retention.RetentionService;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,20 +43,23 @@ record LeaderSampler(long logId, RaftReplica raft, RetentionService retention, P
     return (RetentionResponse.Usage) runQuery(new Query.GetUsage());
   }
 
-  /** Returns the voters that lack committed records, if this replica leads. */
-  Optional<List<HistoryPoint.ReplicaLag>> findReplicaLags() {
-    Leader leader = raft.getLeader();
-    if (leader == null || !leader.isReady()) {
-      return Optional.empty();
-    }
+  Optional<List<HistoryPoint.ReplicaLag>> takeReplicaLags() {
+    return retention.getLagTracker().takeLags(raft);
+  }
+
+  /** Returns the part of the records from {@code fromOffset} to {@code toOffset} that is within an age. */
+  double computeRecentFraction(long fromOffset, long toOffset, long maxAgeMillis) {
     RetentionExplainer explainer = retention.createExplainer();
-    long endOffset = raft.getWatermarks().getVisible().getOffset();
-    Map<Integer, Long> durableOffsets = retention.getDurableOffsets(leader);
-    return Optional.of(List.copyOf(durableOffsets.entrySet().stream()
-        .filter(entry -> entry.getValue() < endOffset && raft.getMembership().voters().contains(entry.getKey()))
-        .map(entry -> new HistoryPoint.ReplicaLag(entry.getKey(), endOffset - entry.getValue(),
-            explainer.estimateLagMillis(entry.getValue())))
-        .toList()));
+    long low = fromOffset;
+    for (long high = toOffset; low < high;) {
+      long middle = (low + high) >>> 1;
+      if (explainer.estimateLagMillis(middle) <= maxAgeMillis) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return low == fromOffset ? 1 : (double) (toOffset - low) / (toOffset - fromOffset);
   }
 
   /** Returns the consumers that are furthest behind. Every replica knows them. */

@@ -58,13 +58,12 @@ final class ReplicaHistory {
     boolean isCurrent = leaderId != 0 && (tail.getIndex() == raft.getWatermarks().getCommit().getIndex()
         || nowMillis - tail.timeMillis() < MAX_APPLY_DELAY_MILLIS);
     isIdle = false;
+    Optional<List<HistoryPoint.ReplicaLag>> replicaLags = sampler.takeReplicaLags();
     if (startTail != null && isContinuous && (isCurrent || leaderId == 0 || raft.getLeader() != null)) {
-      // A replica that catches up applies entries that were appended over a longer time than the interval.
+      // A replica that catches up applies entries that were appended before the interval.
       double fraction = wasCurrent
           ? 1
-          : (double) (nowMillis - startMillis)
-              / Math.max(nowMillis - startMillis, tail.timeMillis() - startTail.timeMillis());
-      Optional<List<HistoryPoint.ReplicaLag>> replicaLags = sampler.findReplicaLags();
+          : sampler.computeRecentFraction(startTail.getEndOffset(), tail.getEndOffset(), nowMillis - startMillis);
       points.addPoint(new HistoryPoint(startMillis, nowMillis, raft.getTerm(), leaderId,
           Math.round(fraction * (tail.getEndOffset() - startTail.getEndOffset())),
           Math.round(fraction * (tail.bytePosition() - startTail.bytePosition())),

@@ -41,6 +41,7 @@ public final class RetentionService implements ReplicaService {
 
   private final ReplicaAccess replica;
   private final AppendRateMeter appendRate = new AppendRateMeter();
+  private final ReplicaLagTracker lagTracker;
   private final AppendTimes appendTimes = new AppendTimes();
   private final AppendTimeLoader appendTimeLoader;
   private final PlannerDriver planner;
@@ -58,6 +59,7 @@ public final class RetentionService implements ReplicaService {
     replica = new ReplicaAccess(context);
     TransferPacer pacer = new TransferPacer(replica, appendRate);
     appendTimeLoader = new AppendTimeLoader(replica, appendTimes);
+    lagTracker = new ReplicaLagTracker(this, replica.getNanoTime());
     verifier = new BlobVerifier(replica);
     receiver = new SnapshotReceiver(replica, verifier);
     uploads = new UploadCoordinator(replica, receiver, pacer);
@@ -110,6 +112,7 @@ public final class RetentionService implements ReplicaService {
     } else {
       appendRate.clearSamples();
     }
+    lagTracker.onActivity(replica.getRaft(), replica.getNanoTime());
     planner.runPlanner();
     uploads.checkUploads();
     receiver.removeAbandonedCopies();
@@ -158,13 +161,17 @@ public final class RetentionService implements ReplicaService {
     return verifier.isVerified(name);
   }
 
+  public ReplicaLagTracker getLagTracker() {
+    return lagTracker;
+  }
+
   public RetentionExplainer createExplainer() {
     return new RetentionExplainer(replica.getState(), replica.getExtent(), appendTimes,
         replica.context().replica().getTimeMillis(), appendRate.getBytesPerSecond());
   }
 
   /** Returns the end of the durable records of each replica by node id, as {@code leader} knows it. */
-  public Map<Integer, Long> getDurableOffsets(Leader leader) {
+  Map<Integer, Long> getDurableOffsets(Leader leader) {
     return planner.getDurableOffsets(leader);
   }
 

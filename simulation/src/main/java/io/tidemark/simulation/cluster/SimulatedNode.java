@@ -196,6 +196,11 @@ public final class SimulatedNode implements NodeDisk {
     resourceLimits = limits;
   }
 
+  /** Makes the running node record the history of its replicas. */
+  public void startHistory() {
+    runTask(Objects.requireNonNull(node)::startHistory);
+  }
+
   /** Returns the cluster's format as the running node knows it. */
   public int getClusterFormat() {
     return Objects.requireNonNull(node).getNodeDirectory().getClusterFormat();
