@@ -51,15 +51,10 @@ class ReplacedGroupTest {
 
   @Test
   void waitsForEachMemberOfThePreviousCoordinatorAndRaisesTheGeneration() throws IOException {
-    fast.close();
-    slow.close();
-    cluster.stopNode(1);
-    cluster.startNode(1);
-    cluster.appendRecords(log, 1);
-    connectClients();
-    assertThat(sendHeartbeat(fast, GROUP, fastMember)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    restartNode();
+    assertThat(sendHeartbeat(fast, GROUP, fastMember)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
 
-    checkThatTheJoinWaits();
+    checkThatTheJoinWaits(Errors.REBALANCE_IN_PROGRESS);
   }
 
   @Test
@@ -67,7 +62,7 @@ class ReplacedGroupTest {
     cluster.getAdmin().rewindConsumer(log, GROUP, 0);
     waitUntil(() -> sendHeartbeat(fast, GROUP, fastMember) == Errors.UNKNOWN_MEMBER_ID);
 
-    checkThatTheJoinWaits();
+    checkThatTheJoinWaits(Errors.UNKNOWN_MEMBER_ID);
   }
 
   @Test
@@ -79,11 +74,11 @@ class ReplacedGroupTest {
     assertThat(joinGroup(fast, GROUP, log).members()).hasSize(1);
   }
 
-  private void checkThatTheJoinWaits() {
+  private void checkThatTheJoinWaits(Errors heartbeatError) {
     fast.send(createJoin(GROUP, "", log));
     assertThat(repeatUntil(this::describeGroup, group -> !group.members().isEmpty()).groupState())
         .isEqualTo("PreparingRebalance");
-    assertThat(sendHeartbeat(slow, GROUP, slowMember)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    assertThat(sendHeartbeat(slow, GROUP, slowMember)).isEqualTo(heartbeatError);
     assertThat(describeGroup().groupState()).isEqualTo("PreparingRebalance");
 
     slow.send(createJoin(GROUP, "", log));
@@ -95,6 +90,15 @@ class ReplacedGroupTest {
   private DescribeGroupsResponseData.DescribedGroup describeGroup() {
     return slow.<DescribeGroupsResponseData>call(new DescribeGroupsRequestData().setGroups(List.of(GROUP))).groups()
         .getFirst();
+  }
+
+  private void restartNode() throws IOException {
+    fast.close();
+    slow.close();
+    cluster.stopNode(1);
+    cluster.startNode(1);
+    cluster.appendRecords(log, 1);
+    connectClients();
   }
 
   private void connectClients() {

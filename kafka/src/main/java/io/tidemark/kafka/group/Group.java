@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Group {
   private static final int MAX_MEMBER_COUNT = 1024;
-  /** That of the clients, for a group without members. */
+  /** Those of kafka-clients, for a group without members. */
+  private static final int DEFAULT_SESSION_TIMEOUT_MILLIS = 45_000;
   private static final int DEFAULT_REBALANCE_TIMEOUT_MILLIS = 300_000;
   /** The id with which a client repeats a first JoinGroup that was answered with MEMBER_ID_REQUIRED. */
   static final String PROVISIONAL_MEMBER_ID = "provisional";
@@ -289,8 +290,10 @@ final class Group {
   }
 
   private void startGenerationIfReady() {
-    if (!predecessors.delaysGeneration(eventLoop.getNanoTime(), getRebalanceTimeoutNanos()) && state == State.JOINING
-        && members.values().stream().allMatch(Member::isJoining)) {
+    long sessionTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(members.values().stream()
+        .mapToInt(member -> member.request.sessionTimeoutMillis()).max().orElse(DEFAULT_SESSION_TIMEOUT_MILLIS));
+    if (!predecessors.delaysGeneration(eventLoop.getNanoTime(), sessionTimeoutNanos, getRebalanceTimeoutNanos())
+        && state == State.JOINING && members.values().stream().allMatch(Member::isJoining)) {
       startGeneration();
     }
   }

@@ -135,8 +135,10 @@ public final class GroupCoordinator {
 
   /** Also starts a check of the group's consumers, whose result a later heartbeat reports. */
   CompletableFuture<KafkaError> recordHeartbeat(Caller caller, MemberKey key) {
-    return callMember(caller, key, Function.identity(), group -> {
-      KafkaError error = group.recordHeartbeat(key);
+    var client = new Group.Subscriber(caller, List.of());
+    return callGroup(client, key.groupId(), key.memberId(), Function.identity(), group -> {
+      KafkaError error =
+          takeover.recordHeartbeat(group, caller, key) ? KafkaError.REBALANCE_IN_PROGRESS : group.recordHeartbeat(key);
       for (ConsumerLease lease : group.leases.selectForVerification()) {
         if (error == KafkaError.NONE && !lease.isBusy()) {
           lease.verifyEpoch(caller).thenAcceptAsync(response -> {

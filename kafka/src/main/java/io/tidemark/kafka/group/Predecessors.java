@@ -21,12 +21,8 @@ final class Predecessors {
   private static final long REJOIN_NANOS = Duration.ofSeconds(10).toNanos();
   private static final int MAX_COUNT = 1024;
 
-  /**
-   * A client that is notified of its removal sends no more heartbeats, so its connection shows whether it runs.
-   *
-   * @param timeNanos the time of that notification, or else the end of its session
-   */
-  private record Predecessor(Caller caller, boolean isNotified, long timeNanos) {}
+  /** A client that is notified of its removal sends no more heartbeats, so its connection shows whether it runs. */
+  private record Predecessor(Caller caller, boolean isNotified, long startNanos, long lastContactNanos) {}
 
   private final Map<String, Predecessor> predecessorsById = new HashMap<>();
   /** The members of earlier coordinators that have contacted this one. */
@@ -51,22 +47,31 @@ final class Predecessors {
   }
 
   void addMember(Member member, long nowNanos) {
-    putPredecessor(member.id, member.isWaiting()
-        ? new Predecessor(member.caller, true, nowNanos)
-        : new Predecessor(member.caller, false,
-            member.lastContactNanos + toNanos(member.request.sessionTimeoutMillis())));
+    putPredecessor(member.id, new Predecessor(member.caller, member.isWaiting(), nowNanos, member.lastContactNanos));
   }
 
   /** Records that a client is told that its member id is unknown. */
   void recordNotification(String memberId, Caller caller, long nowNanos) {
     predecessorsById.computeIfPresent(memberId,
-        (_, known) -> new Predecessor(caller, true, known.isNotified() ? known.timeNanos() : nowNanos));
+        (_, known) -> new Predecessor(caller, true, known.startNanos(), nowNanos));
+  }
+
+  /**
+   * Returns whether the client may keep its id until it joins. It then keeps sending heartbeats, by which a further
+   * coordinator finds it too.
+   */
+  boolean recordHeartbeat(String memberId, Caller caller, long nowNanos) {
+    Predecessor known = predecessorsById.get(memberId);
+    boolean keepsId = known != null && !known.isNotified() && foundIds.contains(memberId);
+    predecessorsById.computeIfPresent(memberId,
+        (_, found) -> new Predecessor(caller, !keepsId, found.startNanos(), nowNanos));
+    return keepsId;
   }
 
   /** Records a member of an earlier coordinator. {@code generation} is negative if its request has none. */
   void addFoundMember(String memberId, int generation, Caller caller, long nowNanos) {
     if (foundIds.size() < MAX_COUNT && foundIds.add(memberId)) {
-      putPredecessor(memberId, new Predecessor(caller, true, nowNanos));
+      putPredecessor(memberId, new Predecessor(caller, false, nowNanos, nowNanos));
     }
     foundGeneration = Math.max(foundGeneration, generation);
     lastContactNanos = nowNanos;
@@ -92,10 +97,10 @@ final class Predecessors {
   }
 
   /** Forgets the clients that have stopped or timed out, and returns whether the next generation must still wait. */
-  boolean delaysGeneration(long nowNanos, long rebalanceTimeoutNanos) {
-    predecessorsById.values().removeIf(predecessor -> predecessor.isNotified()
-        ? predecessor.caller().getChannel().isClosed() || nowNanos - predecessor.timeNanos() > rebalanceTimeoutNanos
-        : nowNanos - predecessor.timeNanos() > 0);
+  boolean delaysGeneration(long nowNanos, long sessionTimeoutNanos, long rebalanceTimeoutNanos) {
+    predecessorsById.values().removeIf(predecessor -> nowNanos - predecessor.startNanos() > rebalanceTimeoutNanos
+        || (predecessor.isNotified() ? predecessor.caller().getChannel().isClosed()
+            : nowNanos - predecessor.lastContactNanos() > sessionTimeoutNanos));
     int memberCount = Generations.getMemberCount(foundGeneration);
     isDiscovering &= nowNanos - sessionDeadlineNanos < 0 && (memberCount == Generations.UNKNOWN_COUNT
         ? nowNanos - discoveryDeadlineNanos < 0

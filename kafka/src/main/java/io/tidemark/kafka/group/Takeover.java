@@ -27,18 +27,25 @@ final class Takeover {
     }
   }
 
-  /** Call it for each request that names a member. {@code generation} is negative if the request has none. */
+  /** Call it for each request that names a member, but a heartbeat. {@code generation} is negative if it has none. */
   void recordRequest(String groupId, Group group, Caller caller, String memberId, int generation) {
-    if (!Group.isAssignedId(memberId) || group.hasMember(memberId)) {
-      return;
-    }
-    long nowNanos = cluster.getEventLoop().getNanoTime();
-    if ((!lostMembers.containsGroup(groupId) || group.predecessors.isDiscovering())
+    recordMember(groupId, group, caller, memberId, generation);
+    group.predecessors.recordNotification(memberId, caller, cluster.getEventLoop().getNanoTime());
+  }
+
+  /** Returns whether the sender is a member of an earlier coordinator, which may finish its batch under its id. */
+  boolean recordHeartbeat(Group group, Caller caller, MemberKey key) {
+    recordMember(key.groupId(), group, caller, key.memberId(), key.generation());
+    return group.predecessors.recordHeartbeat(key.memberId(), caller, cluster.getEventLoop().getNanoTime());
+  }
+
+  private void recordMember(String groupId, Group group, Caller caller, String memberId, int generation) {
+    if (Group.isAssignedId(memberId) && !group.hasMember(memberId)
+        && (!lostMembers.containsGroup(groupId) || group.predecessors.isDiscovering())
         && caller.hasPermission(new Permission.AnyCheckpoint(groupId))) {
       groups.addGroup(groupId, group);
-      group.predecessors.addFoundMember(memberId, generation, caller, nowNanos);
+      group.predecessors.addFoundMember(memberId, generation, caller, cluster.getEventLoop().getNanoTime());
     }
-    group.predecessors.recordNotification(memberId, caller, nowNanos);
   }
 
   /** Call it before a member joins. */
