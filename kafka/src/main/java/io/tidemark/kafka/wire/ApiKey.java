@@ -2,6 +2,7 @@ package io.tidemark.kafka.wire;
 
 import io.tidemark.protocol.MalformedDataException;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * The requests that the listener advertises. No version has flexible encoding, topic ids or reliable leader epochs.
@@ -23,7 +24,8 @@ public enum ApiKey {
   DESCRIBE_GROUPS(15, 0, 4),
   LIST_GROUPS(16, 0, 2),
   SASL_HANDSHAKE(17, 0, 1),
-  API_VERSIONS(18, 0, 2),
+  /** kafka-clients can start a connection with the version that an earlier one was told, and 3 names its software. */
+  API_VERSIONS(18, 0, 3),
   CREATE_TOPICS(19, 0, 4),
   INIT_PRODUCER_ID(22, 0, 1),
   DESCRIBE_CONFIGS(32, 0, 3),
@@ -56,7 +58,16 @@ public enum ApiKey {
   public static void writeVersions(Request request, ResponseWriter output) {
     boolean isSupported = API_VERSIONS.supportsVersion(request.getVersion());
     output.writeError(isSupported ? KafkaError.NONE : KafkaError.UNSUPPORTED_VERSION);
-    output.writeArray(KEYS, key -> output.writeShort(key.id).writeShort(key.minVersion).writeShort(key.maxVersion));
+    Consumer<ApiKey> writeRange =
+        key -> output.writeShort(key.id).writeShort(key.minVersion).writeShort(key.maxVersion);
+    if (isSupported && output.hasVersion(3)) {
+      // A compact array of fewer than 127 elements. Each element and the response end with no tagged fields.
+      output.writeByte(KEYS.size() + 1);
+      KEYS.forEach(writeRange.andThen(_ -> output.writeByte(0)));
+      output.writeThrottleTime(1).writeByte(0);
+      return;
+    }
+    output.writeArray(KEYS, writeRange);
     if (isSupported) {
       output.writeThrottleTime(1);
     }
