@@ -132,13 +132,29 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
   }
 
   /**
-   * A kind belongs to the last limited user who published it and still has a right on the log, whatever an admin
-   * published since. Without one, it is open to the users whose consumers declare it.
+   * A kind belongs to the last limited user who published it and {@link #mayOwnKind}, whatever an admin published
+   * since. Without one, it is open to the users whose consumers declare it.
    */
   private boolean isOwnKind(List<SnapshotInfo> snapshots, List<ConsumerInfo> declarers, String kind) {
-    return listLimitedPublishers(snapshots, kind)
-        .filter(user -> security.checkAccess(Identity.ofUser(user), new Permission.Describe(logName)).isEmpty())
+    return listLimitedPublishers(snapshots, kind).filter(user -> mayOwnKind(Identity.ofUser(user), declarers))
         .findFirst().map(identity.name()::equals).orElseGet(() -> declarers.stream().anyMatch(this::isOwnConsumer));
+  }
+
+  /**
+   * A past publisher may have been an admin at that time. Unless one of the {@code declarers} is its own, it therefore
+   * owns the kind only while their users cannot publish it themselves.
+   */
+  private boolean mayOwnKind(Identity publisher, List<ConsumerInfo> declarers) {
+    return mayCheckpointAny(publisher, declarers)
+        || security.checkAccess(publisher, new Permission.Describe(logName)).isEmpty()
+            && security.listGrantedUsers().stream().map(Identity::ofUser)
+                .noneMatch(user -> security.checkAccess(user, Permission.of(Right.SNAPSHOT, logName)).isEmpty()
+                    && mayCheckpointAny(user, declarers));
+  }
+
+  private boolean mayCheckpointAny(Identity user, List<ConsumerInfo> consumers) {
+    return consumers.stream()
+        .anyMatch(consumer -> security.checkAccess(user, Permission.ofCheckpoint(logName, consumer.name())).isEmpty());
   }
 
   /** Returns the limited users who published the snapshots of {@code kind}, the latest first. */

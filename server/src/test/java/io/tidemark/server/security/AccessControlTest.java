@@ -189,6 +189,25 @@ class AccessControlTest {
   }
 
   @Test
+  void leavesNoSnapshotKindToFormerAdmin() throws IOException {
+    String logName = cluster.admin.getAdmin().createLog("repaired-kinds").name();
+    List.of("team", "repairer").forEach(user -> addGrant(user, Right.SNAPSHOT, logName));
+    cluster.admin.getAccess().addGrant(new Grant("team", Right.CHECKPOINT, logName, "team-*"));
+    addGrant("repairer", Right.ADMIN, logName);
+    List.of("team-1", "audit").forEach(
+        name -> cluster.admin.getAdmin().registerConsumer(logName,
+            new ConsumerRegistration(name, 0, false, "state", "")));
+    TidemarkClient repairer = cluster.connectUser("repairer");
+    repairer.getSnapshots().publishSnapshot(logName, 0, "state", new byte[1]);
+
+    cluster.admin.getAccess().removeGrant(new Grant("repairer", Right.ADMIN, logName));
+
+    cluster.connectUser("team").getSnapshots().publishSnapshot(logName, 0, "state", new byte[2]);
+    assertFailure(ErrorCode.ACCESS_DENIED,
+        () -> repairer.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]));
+  }
+
+  @Test
   void deniesRequestsForUploadOfAnotherUser() throws IOException {
     long uploadLogId = cluster.admin.getAdmin().createLog("uploads").logId();
     addGrant("intruder", Right.SNAPSHOT, "uploads");
