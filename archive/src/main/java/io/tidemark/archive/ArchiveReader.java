@@ -42,8 +42,8 @@ public final class ArchiveReader {
 
   /** Returns whether the log was deleted, or went on without this archive. */
   public boolean isClosed(Manifest manifest) {
-    return manifest.deleted() || manifest.writer().flatMap(writer -> awaitResult(ArchiveException
-        .recoverMissing(store.readObject(manifest.keys().formatEndKey(writer.generationId()), 0, 1)))).isPresent();
+    return manifest.deleted()
+        || awaitResult(ArchiveException.recoverMissing(store.readObject(manifest.getEndKey(), 0, 1))).isPresent();
   }
 
   /** Passes the entries from the one with {@code fromOffset} on to {@code visitor}, until it returns false. */

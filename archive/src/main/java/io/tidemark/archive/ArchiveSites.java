@@ -33,7 +33,7 @@ final class ArchiveSites {
   }
 
   private static List<Long> listHostIds(Manifest manifest) {
-    return manifest.writer().map(writer -> writer.hostIdsByNodeId().values().stream()
-        .map(hostId -> Math.max(hostId, UNKNOWN_HOST_ID)).toList()).orElse(List.of(UNKNOWN_HOST_ID));
+    return manifest.writer().map(writer -> List.copyOf(writer.hostIdsByNodeId().values()))
+        .orElse(List.of(UNKNOWN_HOST_ID));
   }
 }

@@ -138,13 +138,18 @@ public final class InstanceSelector {
         || LogDescriptor.getCreationVersion(later.descriptor().logId()) <= LogDescriptor
             .getCreationVersion(earlier.descriptor().logId())
         || later.timeMillis() < earlier.timeMillis() || !reader.isClosed(earlier)
-        || !getSiteName(later).equals(getSiteName(earlier))) {
+        || !hasSameSite(later, earlier)) {
       return false;
     }
     if (later.deleted()) {
       return reader.isRestoredFromEnd(later, earlier);
     }
     return later.descriptor().isRestored() || later.descriptor().firstOffset() >= earlier.getRange().endOffset();
+  }
+
+  private boolean hasSameSite(Manifest later, Manifest earlier) {
+    return later.writer().filter(writer -> writer.hostIdsByNodeId().values().stream().anyMatch(earlier::isOfHost))
+        .isPresent() || getSiteName(later).equals(getSiteName(earlier));
   }
 
   private Manifest requireOne(String logName, List<Manifest> candidates, List<Manifest> all) {

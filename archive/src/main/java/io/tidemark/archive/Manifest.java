@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveRef> roots, long floorOffset,
     List<Long> snapshotIds, long timeMillis, ArchivedAccess access, boolean deleted, Optional<ManifestWriter> writer) {
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
+  private static final long UNKNOWN_GENERATION_ID = -1;
 
   /** Returns the newest manifest of an instance, if it has one. */
   public static CompletableFuture<Optional<Manifest>> readNewest(ObjectStore store, ArchiveKeys keys) {
@@ -54,6 +55,16 @@ public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveR
   public boolean isOfGeneration(long generationId) {
     return writer.map(known -> known.generationId() == generationId)
         .orElse(generationId >>> Integer.SIZE <= timeMillis / 1000);
+  }
+
+  /** A manifest of format 3 names no host, and only the hosts that ran its cluster then have negative ids. */
+  public boolean isOfHost(long hostId) {
+    return writer.map(known -> known.hostIdsByNodeId().containsValue(hostId)).orElse(hostId < 0);
+  }
+
+  /** Returns the key of the object which states that the writer of this manifest has left the archive. */
+  public String getEndKey() {
+    return keys.formatEndKey(writer.map(ManifestWriter::generationId).orElse(UNKNOWN_GENERATION_ID));
   }
 
   public ManifestWriter.ManifestId getId() {

@@ -7,6 +7,7 @@ import io.tidemark.protocol.codec.Codec;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * An operator's statement that an instance will never run again. The only log that was restored from it then deletes
@@ -14,14 +15,29 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param pointKey the pin of the retired instance on the one from which it was itself restored or forked
  * @param descriptor the one by which its entries are replayed; absent before format 4
+ * @param floorOffset its last floor, below which it may have deleted objects
  */
-public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> descriptor) {
+public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> descriptor, long floorOffset) {
   private static final Codec<Retirement> CODEC = Codec.of(Retirement.class);
 
   /** Returns whether an operator has retired the instance. */
   public static CompletableFuture<Boolean> isRetired(ObjectStore store, ArchiveKeys keys) {
     return ArchiveException.recoverMissing(store.readObject(keys.getRetirementKey(), 0, 1))
         .thenApply(Optional::isPresent);
+  }
+
+  /** Returns the highest floor of the retired instances of {@code logName} that began at {@code firstOffset}, or 0. */
+  public static CompletableFuture<Long> findHighestFloor(ObjectStore store, String logName, long firstOffset) {
+    AtomicLong highestOffset = new AtomicLong();
+    return store
+        .listNames(logName + "/", "", Integer.MAX_VALUE).thenCompose(instances -> Futures.runInSequence(instances,
+            instance -> ArchiveException
+                .recoverMissing(
+                    SealedObjects.readValue(store, new ArchiveKeys(logName, instance).getRetirementKey(), CODEC))
+                .thenAccept(found -> found
+                    .filter(retired -> retired.descriptor.filter(log -> log.firstOffset() == firstOffset).isPresent())
+                    .ifPresent(retired -> highestOffset.accumulateAndGet(retired.floorOffset, Math::max)))))
+        .thenApply(_ -> highestOffset.get());
   }
 
   /** Returns whether a log that was restored from {@code source} has stored a manifest. Blocks. */
@@ -45,7 +61,7 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
     ArchiveKeys keys = source.keys();
     Optional<String> pointKey = reader.findPinKey(source);
     ArchiveReader.awaitResult(SealedObjects.putValue(store, keys.getRetirementKey(), CODEC,
-        new Retirement(pointKey, Optional.of(source.descriptor())))
+        new Retirement(pointKey, Optional.of(source.descriptor()), source.floorOffset()))
         .thenCompose(_ -> store.listNames(keys.getManifestDirectory(), "", Integer.MAX_VALUE))
         .thenCompose(
             names -> Futures.runInSequence(names, name -> store.deleteObject(keys.getManifestDirectory() + name))));

@@ -14,6 +14,7 @@ import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.server.service.PolicyInheritance;
 import io.tidemark.server.service.ReplicaAccess;
 import java.util.List;
 import java.util.Optional;
@@ -97,7 +98,8 @@ final class InstanceClaim {
     // A deposed leader also finds a manifest that it does not know, so nothing is stored before the commit.
     proposer.proposeCommit(new LeaderCommand.ForkArchive(state.epoch(), state.archived().index(), epoch,
         state.roots().isEmpty() ? "" : Pins.formatKey(keys, state.roots(), epoch)), () -> {});
-    LOGGER.warn("log {}: its archive leaves instance {}, because {}", keys.logName(), keys.instance(), reason);
+    LOGGER.warn("log {}: it proposes to leave instance {} of its archive, because {}", keys.logName(), keys.instance(),
+        reason);
   }
 
   private void checkManifest(Manifest newest) {
@@ -192,11 +194,18 @@ final class InstanceClaim {
     long highestFloorOffset = others.stream().filter(other -> other.descriptor().firstOffset() == firstOffset)
         .mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
     long floorOffset = replica.getState().getFloor().offset();
-    runOnTree(tree -> InheritedObjects.findIntactOffset(tree, floorOffset, highestFloorOffset),
-        found -> found.ifPresentOrElse(intactOffset -> proposer
-            .proposeCommit(new LeaderCommand.SkipDeletedRecords(getState().epoch(), intactOffset), onClaimed),
-            onClaimed),
-        onFailure);
+    runOnTree(tree -> Retirement.findHighestFloor(tree.store(), keys.logName(), firstOffset).thenCompose(
+        retiredOffset -> InheritedObjects.findIntactOffset(tree, floorOffset,
+            Math.max(highestFloorOffset, retiredOffset))),
+        found -> found.ifPresentOrElse(this::skipDeletedRecords, onClaimed), onFailure);
+  }
+
+  /** A later partition must know every consumer of the log before it evicts them. */
+  private void skipDeletedRecords(long intactOffset) {
+    new PolicyInheritance(replica).inheritPolicy(problem -> guardStep(() -> problem.ifPresentOrElse(onFailure,
+        () -> proposer.proposeCommit(new LeaderCommand.SkipDeletedRecords(getState().epoch(), intactOffset),
+            onClaimed)))
+        .run());
   }
 
   private void awaitHosts(Runnable next) {

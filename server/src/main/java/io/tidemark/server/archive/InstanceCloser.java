@@ -1,6 +1,8 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.Futures;
+import io.tidemark.archive.Manifest;
 import io.tidemark.core.retention.ArchiveState;
 import java.util.List;
 import java.util.Objects;
@@ -42,9 +44,16 @@ final class InstanceCloser {
         : new Target(uri, state.storeId(), archive.getKeys());
   }
 
+  /** After a power loss the newest manifest has an earlier generation. If this is a copy, it is the original's. */
   private void markEnded(Target ended, long generationId, boolean isFirstAttempt) {
+    long hostId = archive.resources().getHostId();
     archive.runOnStore(ended.uri(), ended.storeId(),
-        store -> store.putObject(ended.keys().formatEndKey(generationId), List.of(new byte[1])), _ -> {}, failure -> {
+        store -> store.putObject(ended.keys().formatEndKey(generationId), List.of(new byte[1]))
+            .thenCompose(_ -> Manifest.readNewest(store, ended.keys()))
+            .thenCompose(
+                newest -> Futures.runInSequence(newest.filter(found -> found.isOfHost(hostId)).stream().toList(),
+                    own -> store.putObject(own.getEndKey(), List.of(new byte[1])))),
+        _ -> {}, failure -> {
           if (isFirstAttempt) {
             LOGGER.warn("The former archive is not marked as ended yet, so 'cluster restore' would restore it: {}",
                 failure.message());

@@ -41,10 +41,8 @@ final class VoterHosts {
     return replica.getRaft().getMembership().isQuorum(reportedIdsByNodeId::containsKey);
   }
 
-  /** Returns whether one of the hosts wrote {@code manifest}. That of format 3 names none, but is older than a copy. */
   boolean includesWriterOf(Manifest manifest) {
-    return reportedIdsByNodeId.values().stream().anyMatch(
-        hostId -> manifest.writer().map(writer -> writer.hostIdsByNodeId().containsValue(hostId)).orElse(hostId < 0));
+    return reportedIdsByNodeId.values().stream().anyMatch(manifest::isOfHost);
   }
 
   /** Takes the ids of the voters that do not answer from an earlier manifest of the same hosts. */

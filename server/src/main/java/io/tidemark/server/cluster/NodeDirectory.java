@@ -30,6 +30,7 @@ public final class NodeDirectory {
   private final AtomicInteger clusterFormat = new AtomicInteger(FormatVersion.V1);
   private final Set<Integer> drainedNodeIds = new ConcurrentSkipListSet<>();
   private volatile Map<Integer, List<NodeInfo>> quarantinedNodesById = Map.of();
+  private volatile boolean mayBeCopy;
 
   public NodeDirectory(NodeConfig config) {
     this.config = config;
@@ -101,6 +102,15 @@ public final class NodeDirectory {
   /** Sets the addresses that may belong to the original of which this cluster is a copy. */
   public void setQuarantinedNodes(List<NodeInfo> nodes) {
     quarantinedNodesById = nodes.stream().collect(Collectors.groupingBy(NodeInfo::nodeId));
+  }
+
+  /** Returns whether this node started on a data directory that was written under other addresses, as a copy does. */
+  public boolean mayBeCopy() {
+    return mayBeCopy;
+  }
+
+  public void markPossibleCopy() {
+    mayBeCopy = true;
   }
 
   public boolean isQuarantined(NodeInfo node) {

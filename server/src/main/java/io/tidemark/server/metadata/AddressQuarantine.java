@@ -51,6 +51,9 @@ public final class AddressQuarantine {
       file.writeValue(new State(quarantined));
     }
     directory.setQuarantinedNodes(quarantined);
+    if (!quarantined.isEmpty() || !listed.isEmpty() && listed.stream().noneMatch(this::isConfigured)) {
+      directory.markPossibleCopy();
+    }
     List<Integer> nodeIds = storedCatalog.getNodes().stream()
         .filter(entry -> entry.state() != NodeState.REMOVED && directory.isQuarantined(entry.node()))
         .map(NodeEntry::getNodeId).toList();

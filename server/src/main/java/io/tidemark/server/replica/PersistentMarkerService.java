@@ -77,10 +77,11 @@ public final class PersistentMarkerService {
 
   /**
    * Returns a number that only the marker keeps across reboots, so that no copy of the data directory has it. It is
-   * negative on a host that ran this cluster before format 4.
+   * negative on a host that ran this cluster before format 4, but not on one that rehearsed its copies.
    */
   long getHostId() {
     return findStoredMarker().filter(marker -> hasSameDataDirectory(marker, config))
+        .filter(marker -> marker.hostId() != 0 || !directory.mayBeCopy())
         .map(marker -> marker.hostId() != 0 ? marker.hostId() : -newHostId).orElse(newHostId);
   }
 

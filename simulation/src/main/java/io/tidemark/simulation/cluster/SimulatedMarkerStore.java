@@ -31,6 +31,11 @@ public final class SimulatedMarkerStore implements PersistentMarkerStore {
     scheduleCompletion();
   }
 
+  /** Replaces the marker, as with one that an older release has left. */
+  public void setMarker(NodeMarker newMarker) {
+    marker = newMarker;
+  }
+
   /** Loses the marker, as a deleted or torn file or a replaced host does. */
   public void eraseMarker() {
     marker = null;

@@ -16,6 +16,7 @@ import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
+import io.tidemark.storage.marker.NodeMarker;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -236,13 +237,63 @@ class ArchiveHistoryTest extends ArchiveScenario {
   }
 
   @Test
-  void removedArchiveIsMarkedOnceTheStoreReturns() {
+  void backupIsRestoredAgainAfterItsDiscardedInstanceWasRetired() {
+    startWithLog(1);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("retain-bytes", "1MiB")));
+    appendAndArchive("a", 3);
+    backUpAllNodes();
+    appendAndArchive("discarded", 2);
+    trimAndSweep(5);
+    Manifest discarded = createReader().selectManifest(LOG_NAME, "");
+    restoreDisksAndReboot();
+    Retirement.retireInstance(createReader(), discarded);
+
+    restoreDisksAndReboot();
+    appendAndArchive("b", 1);
+
+    assertThat(readArchive("")).containsExactly("a0", "a1", "a2", "b0");
+  }
+
+  /** Both the original and the host of the copy have a marker of format 3, and so has the manifest. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyTheOriginalHostContinuesAnInstanceOfFormat3(boolean isCopy) {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    SimulatedNode node = cluster.getNode(1);
+    node.losePower();
+    Manifest newest = createReader().selectManifest(LOG_NAME, "");
+    new Manifest(newest.keys(), newest.descriptor(), newest.roots(), 0, List.of(), newest.timeMillis(), newest.access(),
+        false, Optional.empty()).putManifest(cluster.getObjectStore().getDirectView(),
+            listKeys("/manifests/").getLast().substring(newest.keys().getManifestDirectory().length()))
+        .join();
+    NodeMarker marker = node.getMarkerStore().readPersistentMarker().orElseThrow();
+    if (isCopy) {
+      node = cluster.startCopyAtOtherAddress(1);
+      node.losePower();
+    }
+    node.getMarkerStore().setMarker(
+        new NodeMarker(marker.clusterUuid(), marker.dataDirectory(), marker.address(), List.of(), marker.logs()));
+
+    node.start();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    assertThat(createReader().listManifests(LOG_NAME)).hasSize(isCopy ? 2 : 1)
+        .anyMatch(manifest -> manifest.writer().isPresent());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removedArchiveIsMarkedOnceTheStoreReturns(boolean losesPower) {
     startWithLog(3);
     commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("retain-bytes", "1MiB")));
     appendAndArchive("a", 1);
     ArchiveReader reader = createReader();
     assertThat(reader.isClosed(reader.selectManifest(LOG_NAME, ""))).isFalse();
     cluster.getObjectStore().refuseRequests((_, _) -> true);
+    if (losesPower) {
+      rebootAllHosts();
+    }
 
     commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", "")));
     cluster.runFor(Duration.ofSeconds(1));

@@ -10,8 +10,10 @@ import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.storage.io.FileOperations;
@@ -53,8 +55,12 @@ class ArchiveRestoreTest extends ArchiveScenario {
     }
     rebootAllHosts();
     cluster.pollUntil("the empty replica runs", () -> cluster.getNode(1).findReplica(log.logId()).isPresent());
+    // This call is retried, so it replaces the connection from before the reboot.
+    cluster.listNodes();
 
-    trustDisks(log, List.of(1));
+    assertThat(awaitResult(cluster.client.sendRequest(cluster.getNode(1),
+        new ReplicaRequest.TrustDisk(log.logId(), "alice", "the disk is empty"), TIMEOUT)))
+        .isInstanceOf(StatusResponse.ReplicaReport.class);
     cluster.runFor(TIMEOUT);
 
     assertThat(findState()).isEmpty();
