@@ -11,4 +11,8 @@ lease before each opening, batch and projected record, and answers `BELOW_FLOOR`
 time from the consensus clock, which stops while a log sleeps. The cost: after an election, the shards of a lost instance wait 6 s instead of 2 s, as
 do all after an outage above 6 s, and renewals keep a log awake.
 
-**Test.** `ShardTest.waitsForTheLeaseOfAnInstanceThatIsCutOffWithTheLeader`, `ShardCoordinatorTest`.
+The second attempt let each leader do the waiting, so no shard was assigned while elections came every 6 s, and `ArchiveFaultsIT` failed. A
+leader now reserves such a shard for one instance, which keeps its first deadline under later leaders. An HTTP instance cannot keep a
+deadline, nor can a client of 0.3.0, so those still wait for a leader that lasts 6 s.
+
+**Test.** `ShardTest.movesTheShardsOfADeadInstanceWhileEachLeaderLastsLessThanALease`, `ShardTest.waitsForTheLeaseOfAnInstanceThatIsCutOffWithTheLeader`, `ShardCoordinatorTest`.

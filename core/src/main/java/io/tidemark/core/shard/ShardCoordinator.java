@@ -13,14 +13,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Divides the shards of each consumer of one log among its instances. The state is not replicated: a new leader learns
  * it from the renewals. A shard is assigned only once its last holder has released it, or that one's lease has expired.
  */
 public final class ShardCoordinator {
-  /** How long a new group assigns no free shard, so that instances which start together divide them first. */
+  /** How long a new group assigns no free shard, so that every holder that can reach it has reported. */
   private static final long DISCOVERY_NANOS = Limits.SHARD_LEASE.toNanos() / 3;
   private static final int MAX_INSTANCE_COUNT = 4096;
   private static final int MAX_SHARD_COUNT = ShardNames.MAX_JOINED_COUNT;
@@ -29,7 +32,7 @@ public final class ShardCoordinator {
     long sequence = -1;
     long renewalNanos;
     boolean hasLeft;
-    /** Reported as held, or assigned since. */
+    /** Reported as held or reserved, or assigned since. */
     final BitSet shards = new BitSet();
   }
 
@@ -49,7 +52,8 @@ public final class ShardCoordinator {
   public Response renewShards(LogRequest.RenewShards request, long leaderTerm, long termStartNanos, long nowNanos) {
     int shardCount = request.shardCount();
     if (shardCount < 0 || shardCount > MAX_SHARD_COUNT || !Names.isValidName(request.consumerName())
-        || request.heldShards().stream().anyMatch(shard -> shard < 0 || shard >= shardCount)) {
+        || Stream.concat(request.heldShards().stream(), request.reservedShards().stream())
+            .anyMatch(shard -> shard < 0 || shard >= shardCount)) {
       return Failure.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(request.consumerName()) + " needs a valid"
           + " name, and shardCount=" + shardCount + " must exceed each held shard and be at most " + MAX_SHARD_COUNT);
     }
@@ -70,13 +74,17 @@ public final class ShardCoordinator {
     instance.shards.clear();
     request.heldShards().forEach(instance.shards::set);
     group.reportedShards().or(instance.shards);
-    boolean mayHaveEarlierLeases = leaderTerm > 1 && nowNanos - termStartNanos <= Limits.SHARD_LEASE.toNanos();
-    IntStream freeShards = mayHaveEarlierLeases ? group.reportedShards().stream() : IntStream.range(0, shardCount);
+    request.reservedShards().forEach(instance.shards::set);
     List<Integer> assigned = instance.hasLeft ? List.of()
-        : selectShards(group, instance, shardCount,
-            nowNanos - group.creationNanos() >= DISCOVERY_NANOS ? freeShards : IntStream.empty());
+        : selectShards(group, instance, shardCount, nowNanos - group.creationNanos() >= DISCOVERY_NANOS);
     assigned.forEach(instance.shards::set);
-    return new ConsumerResponse.ShardAssignment(assigned);
+    // The instance does the waiting, so that it does not start again with each election.
+    long delayNanos = leaderTerm > 1 ? termStartNanos + Limits.SHARD_LEASE.toNanos() - nowNanos : -1;
+    Map<Boolean, List<Integer>> shardsByReserved = assigned.stream()
+        .collect(Collectors.partitioningBy(shard -> delayNanos >= 0 && !group.reportedShards().get(shard)));
+    return new ConsumerResponse.ShardAssignment(shardsByReserved.getOrDefault(false, List.of()),
+        shardsByReserved.getOrDefault(true, List.of()),
+        delayNanos < 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(delayNanos) + 1);
   }
 
   private void removeExpiredInstances(long leaderTerm, long nowNanos) {
@@ -87,12 +95,12 @@ public final class ShardCoordinator {
   }
 
   /** The oldest instances get the remainder of the division, and each keeps its own shards first. */
-  private static List<Integer> selectShards(Group group, Instance instance, int shardCount, IntStream freeShards) {
+  private static List<Integer> selectShards(Group group, Instance instance, int shardCount, boolean assignsFreeShards) {
     List<Instance> instances = group.instances().values().stream().filter(other -> !other.hasLeft).toList();
     int quota = shardCount / instances.size() + (instances.indexOf(instance) < shardCount % instances.size() ? 1 : 0);
     BitSet otherShards = new BitSet();
     instances.stream().filter(other -> !other.equals(instance)).forEach(other -> otherShards.or(other.shards));
-    return IntStream.concat(instance.shards.stream(), freeShards)
+    return IntStream.concat(instance.shards.stream(), IntStream.range(0, assignsFreeShards ? shardCount : 0))
         .filter(shard -> !otherShards.get(shard)).distinct().limit(quota).sorted().boxed().toList();
   }
 }

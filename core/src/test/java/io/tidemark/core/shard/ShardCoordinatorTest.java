@@ -69,7 +69,8 @@ class ShardCoordinatorTest {
 
   private List<Integer> renewShards(long instanceId, int shardCount, Integer... heldShards) {
     var request =
-        new LogRequest.RenewShards(1, "indexer", instanceId, sequence++, shardCount, List.of(heldShards), false);
+        new LogRequest.RenewShards(1, "indexer", instanceId, sequence++, shardCount, List.of(heldShards), false,
+            List.of());
     return ((ConsumerResponse.ShardAssignment) coordinator.renewShards(request, term,
         TimeUnit.MILLISECONDS.toNanos(termStartMillis),
         TimeUnit.MILLISECONDS.toNanos(nowMillis))).shards();

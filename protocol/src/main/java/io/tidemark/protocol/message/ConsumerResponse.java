@@ -14,9 +14,15 @@ public sealed interface ConsumerResponse extends Response {
   @WireTag(113)
   record ConsumerResult(ConsumerInfo consumer) implements ConsumerResponse {}
 
-  /** The shards that the instance should read. It releases any others. */
+  /**
+   * The shards that the instance should read. It releases any others.
+   *
+   * @param reservedShards those for which an earlier leader may have given a lease to another instance. This one may
+   *        read each once it has stayed reserved for {@code delayMillis}, under this leader and any later ones
+   */
   @WireTag(244)
-  record ShardAssignment(List<Integer> shards) implements ConsumerResponse {}
+  record ShardAssignment(List<Integer> shards, List<Integer> reservedShards,
+      long delayMillis) implements ConsumerResponse {}
 
   @WireTag(114)
   record ConsumerList(List<ConsumerInfo> consumers) implements ConsumerResponse {}

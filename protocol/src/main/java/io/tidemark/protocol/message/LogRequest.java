@@ -222,10 +222,11 @@ public sealed interface LogRequest extends Message
    * @param sequence increases with each request of the instance
    * @param shardCount the number of shards to divide; only instances that agree on it share them
    * @param heldShards those that the instance reads, or was last assigned
+   * @param reservedShards those that were last reserved for it, and that it may not read yet
    */
   @WireTag(243)
   record RenewShards(long logId, String consumerName, long instanceId, long sequence, int shardCount,
-      List<Integer> heldShards, boolean isLeaving) implements LogRequest {}
+      List<Integer> heldShards, boolean isLeaving, List<Integer> reservedShards) implements LogRequest {}
 
   /** From a node to the leader of the metadata log, which answers as {@code request} specifies. */
   @WireTag(43)

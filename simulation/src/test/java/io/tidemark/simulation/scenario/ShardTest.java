@@ -1,5 +1,6 @@
 package io.tidemark.simulation.scenario;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -58,6 +59,22 @@ class ShardTest extends Scenario {
     nodeA.losePower();
 
     runUntil("the takeover", () -> pollInstances().equals(List.of(0, SHARD_COUNT)));
+  }
+
+  @Test
+  void movesTheShardsOfADeadInstanceWhileEachLeaderLastsLessThanALease() {
+    joinInstances(2);
+    instances.getFirst().suspend();
+
+    for (int electionCount = 0; electionCount < 3; electionCount++) {
+      transferLeadership(electionCount % 2 == 0 ? nodeB : nodeA);
+      for (int step = 0; step < 40; step++) {
+        cluster.runFor(ofMillis(100));
+        pollInstances();
+      }
+    }
+
+    assertThat(pollInstances()).containsExactly(0, SHARD_COUNT);
   }
 
   @Test
