@@ -13,6 +13,9 @@ newest checkpoint, and the repair began at the first unreadable entry, which is 
 the points of the stored index and repaired entries are known to be committed (`CommittedTerms`). The first frame without that proof is reported as damaged, so the repair
 begins early enough. Recovery deletes a truncated segment file that has returned, because its name would otherwise count as a committed position.
 
+**Gap in the first fix.** It checked only the segment files before the newest checkpoint. A second independent test restored one that started within the last segment.
+The node applied its entries and then halted at every start. Recovery now also deletes a segment that starts within the verified entries.
+
 **Rejected.** A new salt after each truncation does not help, since the backup brings its header. Emptying a replica whose hard state is older than its log would
 destroy a cluster whose nodes were all restored in this way. Keeping the proofs only in the index would repeat one repair for ever after that index was lost.
 

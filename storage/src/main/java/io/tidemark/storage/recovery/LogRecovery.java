@@ -229,6 +229,11 @@ final class LogRecovery {
   private LogTail verifyEntries(LogTail checkpointTail) throws IOException {
     LogTail tail = checkpointTail;
     for (Segment segment : directory.getSegments(tail.getIndex(), Long.MAX_VALUE)) {
+      if (segment.getStartIndex() < tail.getIndex()) {
+        LOGGER.warn("Deleting {}: it starts within the segment before it", directory.getPath(segment));
+        directory.deleteSegment(segment);
+        continue;
+      }
       if (!segment.getStart().position().equals(tail.position())
           || segment.getStart().bytePosition() != tail.bytePosition()) {
         LOGGER.warn("Cutting {} after entry {}, which {} does not follow", directory.getPath(), tail.getIndex(),

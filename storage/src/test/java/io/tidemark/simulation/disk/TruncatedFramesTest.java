@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,6 +59,23 @@ class TruncatedFramesTest {
     }
     fixture.restartHost();
     assertThat(fixture.readRange(1, entries.size())).isEqualTo(expected);
+  }
+
+  @Test
+  void deletesTruncatedSegmentThatStartsWithinTheLastOne() throws IOException {
+    appendEntries(COMMITTED_COUNT, 1, 100, 0);
+    List<Path> committedFiles = fixture.listFiles(".segment");
+    appendEntries(3, 1, 100, COMMITTED_COUNT + 1);
+    Map<Path, ByteBuffer> backup = copySegments();
+    committedFiles.forEach(backup::remove);
+    entries.subList(COMMITTED_COUNT, entries.size()).clear();
+    fixture.store.truncateAfter(getTail());
+    appendEntries(8, 2, 150, 0);
+
+    overwriteFiles(backup);
+
+    assertThat(fixture.restartProcess().tail()).isEqualTo(getTail());
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
   }
 
   private void appendEntries(int count, long term, int payloadBytes, int extraSegmentStart) {
