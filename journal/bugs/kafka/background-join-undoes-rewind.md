@@ -11,6 +11,8 @@ or until it commits less than it did before on the same connection. kafka-client
 
 **Rejected, not built.** Fetches as evidence: librdkafka also fetches in the background, so it has read the rewound records before the old commit arrives.
 
+**Failed attempt.** The first version dated the loss of an earlier coordinator's members at the next join, and so refused the first member under each coordinator.
+
 **Cost.** A running member whose first commit after the rewind reaches its old offset, as an automatic commit of a short replay does, needs `consumer resume`. One query per lease.
 
 **Test.** `RewoundMemberTest`.

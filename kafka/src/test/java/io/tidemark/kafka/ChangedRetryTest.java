@@ -11,11 +11,14 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.utils.Utils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +98,19 @@ class ChangedRetryTest {
     client = earlier;
 
     assertThat(sendRecord(topic, 1, 2, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void refusesARetryThatAddsAKeylessRecordToAStoredBatch() throws IOException {
+    String topic = createTopic("mixed");
+    var keyed = new SimpleRecord(Utils.utf8("key"), Utils.utf8("a"));
+    Function<SimpleRecord[], Errors> send = records -> Errors.forCode(Requests.produceBatch(client, topic,
+        MemoryRecords.withIdempotentRecords(Compression.NONE, producerId, (short) 0, 0, records)).errorCode());
+    repeatUntil(() -> send.apply(new SimpleRecord[]{keyed}), Errors.NONE::equals);
+    reconnect();
+
+    assertThat(send.apply(new SimpleRecord[]{keyed, new SimpleRecord(Utils.utf8("b"))}))
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static io.tidemark.kafka.Requests.sendHeartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.io.IOException;
 import java.util.List;
@@ -94,6 +95,15 @@ class RewoundMemberTest {
     assertThat(commit(8)).isEqualTo(Errors.NONE);
     client.call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId()), 1);
     client.close();
+    cluster.getAdmin().rewindConsumer(log, group, 0);
+    joinAs("librdkafka");
+
+    assertThat(commit(10)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void acceptsTheFirstMemberOfAGroupThatNoCoordinatorHasLost() {
+    cluster.getAdmin().registerConsumer(log, ConsumerRegistration.fromOffset(group, 8));
     cluster.getAdmin().rewindConsumer(log, group, 0);
     joinAs("librdkafka");
 

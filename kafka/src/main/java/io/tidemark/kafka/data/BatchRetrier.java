@@ -12,16 +12,21 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends a batch again on behalf of a client that would not, or not to the same log. Used on the connection's loop. */
-record BatchRetrier(Caller caller) {
+record BatchRetrier(Caller caller, boolean mayRedistribute) {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   /** Below the request timeout of 2 s that the guide recommends: kafkajs asks for Metadata only after a response. */
   private static final long RETRY_TIMEOUT_NANOS = Duration.ofMillis(1_500).toNanos();
+  /** A forwarded attempt may still be in transit, and is stored twice if the client repeats it in another partition. */
+  private static final long UNKNOWN_OUTCOME_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
+
+  BatchRetrier(Caller caller) {
+    this(caller, false);
+  }
 
   /** Submits an idempotent producer's {@code batch} until its log has a leader that answers, or the timeout ends. */
   CompletableFuture<Response> submitBatch(LogRequest.Produce request, ByteBuf batch) {
     CompletableFuture<Response> result = new CompletableFuture<>();
-    sendAttempt(request, batch.retain(), caller.getChannel().getEventLoop().getNanoTime() + RETRY_TIMEOUT_NANOS,
-        result);
+    sendAttempt(request, batch.retain(), caller.getChannel().getEventLoop().getNanoTime(), result);
     return result.whenComplete((_, _) -> batch.release());
   }
 
@@ -36,15 +41,16 @@ record BatchRetrier(Caller caller) {
     });
   }
 
-  private void sendAttempt(LogRequest.Produce request, ByteBuf batch, long deadlineNanos,
+  private void sendAttempt(LogRequest.Produce request, ByteBuf batch, long startNanos,
       CompletableFuture<Response> result) {
     NativeChannel channel = caller.getChannel();
     channel.submitRequest(request, batch).thenAccept(response -> {
       // Only the client can fill a gap.
       if (response instanceof Failure failure && failure.code() != ErrorCode.SEQUENCE_GAP
           && (failure.code().isRetriable() || failure.code() == ErrorCode.NO_QUORUM)
-          && channel.getEventLoop().getNanoTime() - deadlineNanos < 0) {
-        scheduleRetry(batch, () -> sendAttempt(request, batch, deadlineNanos, result));
+          && channel.getEventLoop().getNanoTime() - startNanos < (mayRedistribute
+              && failure.code() == ErrorCode.NOT_LEADER ? UNKNOWN_OUTCOME_TIMEOUT_NANOS : RETRY_TIMEOUT_NANOS)) {
+        scheduleRetry(batch, () -> sendAttempt(request, batch, startNanos, result));
       } else {
         result.complete(response);
       }

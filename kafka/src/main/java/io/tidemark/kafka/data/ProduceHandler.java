@@ -5,6 +5,7 @@ import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.ProducerWindow;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.kafka.access.ProducerState;
 import io.tidemark.kafka.access.Refusals;
 import io.tidemark.kafka.wire.ApiKey;
@@ -24,6 +25,7 @@ import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.server.metrics.KafkaRefusal;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,10 @@ import org.jspecify.annotations.Nullable;
 public final class ProduceHandler {
   /** Earlier versions carry message sets. They are advertised only because librdkafka otherwise does not compress. */
   private static final int FIRST_SERVED_VERSION = 3;
+  /** The request timeout that the guide recommends. */
+  private static final long CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  /** Lets the response leave first. */
+  private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
   private static final String DEAD_LETTER_CLIENT_ID_PREFIX = "connector-dlq-producer-";
   public static final String NO_TRANSACTIONS = "Tidemark has no transactions; remove transactional.id";
 
@@ -96,7 +102,28 @@ public final class ProduceHandler {
     resolving = false;
     lastRequest = mayRedistribute && redistributionGuard.startRequest(batches) ? checkAndSubmitAll(options, batches)
         : submitAll(options, batches, mayRedistribute);
+    if (mayRedistribute) {
+      closeAfterLateRedirection(lastRequest);
+    }
     return lastRequest.thenApply(outcomes -> acks == 0 ? Reply.NONE : createReply(outcomes));
+  }
+
+  /** After a timeout kafkajs ignores the response, and asks for another broker only if its connection closes. */
+  private void closeAfterLateRedirection(CompletableFuture<List<Partition<Outcome>>> result) {
+    NativeChannel channel = caller.getChannel();
+    long startNanos = channel.getEventLoop().getNanoTime();
+    result.thenAcceptAsync(outcomes -> {
+      if (channel.getEventLoop().getNanoTime() - startNanos > CLIENT_TIMEOUT_NANOS
+          && outcomes.stream().anyMatch(outcome -> outcome.value().error() == KafkaError.NOT_LEADER_OR_FOLLOWER
+              && isPartitioned(outcome))) {
+        channel.schedule(CLOSE_DELAY_NANOS, channel::close);
+      }
+    }, channel);
+  }
+
+  private boolean isPartitioned(Partition<?> partition) {
+    Response.LogLocation log = caller.findKnownLog(partition);
+    return log == null || log.partitionCount() > 1;
   }
 
   /** A client that awaits each response sends the next request early only after a timeout. */
@@ -256,7 +283,7 @@ public final class ProduceHandler {
     // kafkajs retries all partitions if one fails, and then assigns its records without a key to other partitions.
     CompletableFuture<Response> result =
         software == ClientSoftware.UNNAMED && location.partitionCount() > 1 && header.producerId() >= 0
-            ? new BatchRetrier(caller).submitBatch(produce, bytes)
+            ? new BatchRetrier(caller, !isSarama).submitBatch(produce, bytes)
             : caller.getChannel().submitRequest(produce, bytes);
     if (isSarama && header.producerId() >= 0 && caller.getClusterFormat() >= FormatVersion.V4) {
       result = new RegroupedRetries(caller).completeOverlap(location, bytes, header, result);

@@ -40,7 +40,7 @@ final class RedistributionGuard {
   /** After a longer pause the client may have used another broker. A check costs a query for each partition. */
   private static final long MAX_IDLE_NANOS_PER_PARTITION = Duration.ofMillis(250).toNanos();
 
-  private record Batch(int sequence, List<StoredRecords.Digest> keylessDigests) {}
+  private record Batch(int sequence, List<StoredRecords.Digest> digests) {}
 
   private static final class Topic {
     final long producerId;
@@ -168,8 +168,8 @@ final class RedistributionGuard {
           : new Topic(producerId, location.partitionCount(), getNanoTime()));
       Map<Integer, Batch> sent = topic.uncertainIndexes.isEmpty() ? Map.of() : digestBatches(batches);
       Set<StoredRecords.Digest> digests =
-          sent.values().stream().flatMap(batch -> batch.keylessDigests().stream()).collect(Collectors.toSet());
-      if (digests.isEmpty()) {
+          sent.values().stream().flatMap(batch -> batch.digests().stream()).collect(Collectors.toSet());
+      if (digests.stream().allMatch(StoredRecords.Digest::hasKey)) {
         topic.uncertainIndexes.clear();
       }
       return ConcurrentCalls.callEach(List.copyOf(topic.uncertainIndexes),
@@ -190,11 +190,11 @@ final class RedistributionGuard {
           var stored = new StoredRecords(caller, log.logId());
           return Futures.chainResponse(stored.readBatches(producer.baseOffsets(), isAcknowledged ? 0 : 1),
               Response.class, _ -> {
-                List<StoredRecords.Digest> storedDigests = selectKeyless(stored.getDigests());
+                List<StoredRecords.Digest> storedDigests = stored.getDigests();
                 if (Collections.disjoint(digests, storedDigests)) {
                   topic.uncertainIndexes.remove(partition.index());
                   topic.settledSequences.put(partition.index(), producer.nextSequence());
-                } else if (batch == null || !batch.keylessDigests().equals(storedDigests)) {
+                } else if (batch == null || !batch.digests().equals(storedDigests)) {
                   return CompletableFuture.completedFuture(Failure.of(ErrorCode.SEQUENCE_GAP, "log '" + log.name()
                       + "' may have stored records of this request already; retry it with that assignment"));
                 }
@@ -229,16 +229,12 @@ final class RedistributionGuard {
       for (Partition<ByteBuf> batch : batches) {
         ProducerHeader header = ProduceHandler.readHeader(batch.value());
         result.put(batch.index(),
-            new Batch(header.sequence(), selectKeyless(StoredRecords.computeDigests(batch.value()))));
+            new Batch(header.sequence(), StoredRecords.computeDigests(batch.value())));
       }
       return result;
     } catch (MalformedDataException | CodecUnavailableException _) {
       return Map.of();
     }
-  }
-
-  private static List<StoredRecords.Digest> selectKeyless(List<StoredRecords.Digest> digests) {
-    return digests.stream().filter(digest -> !digest.hasKey()).toList();
   }
 
   private static boolean isTransient(Response response) {

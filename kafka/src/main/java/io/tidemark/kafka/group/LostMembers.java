@@ -26,8 +26,8 @@ final class LostMembers {
       reconnectDeadlineNanos = nowNanos;
     }
 
-    void extendDeadline(Member member, long nowNanos) {
-      long deadlineNanos = nowNanos + TimeUnit.MILLISECONDS.toNanos(member.request.rebalanceTimeoutMillis());
+    void extendDeadline(Member member, long lossNanos) {
+      long deadlineNanos = lossNanos + TimeUnit.MILLISECONDS.toNanos(member.request.rebalanceTimeoutMillis());
       if (deadlineNanos - reconnectDeadlineNanos > 0) {
         reconnectDeadlineNanos = deadlineNanos;
       }
@@ -46,6 +46,8 @@ final class LostMembers {
 
   private final SequencedMap<String, Clients> clientsByGroupId = new LinkedHashMap<>();
   private final LongSupplier nanoClock;
+  private boolean hasEarlierCoordinator;
+  private long takeoverNanos;
 
   LostMembers(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
@@ -53,6 +55,11 @@ final class LostMembers {
 
   boolean isEmpty() {
     return clientsByGroupId.isEmpty();
+  }
+
+  void recordTakeover(long nowNanos) {
+    hasEarlierCoordinator = true;
+    takeoverNanos = nowNanos;
   }
 
   /** Returns whether this coordinator has registered the group, or has had a member of it. */
@@ -108,7 +115,9 @@ final class LostMembers {
     Clients clients = clientsByGroupId.get(member.request.groupId());
     if (clients == null) {
       clients = new Clients(nowNanos);
-      clients.extendDeadline(member, nowNanos);
+      if (hasEarlierCoordinator) {
+        clients.extendDeadline(member, takeoverNanos);
+      }
     }
     putClients(member.request.groupId(), clients);
     return clients;
@@ -118,6 +127,7 @@ final class LostMembers {
     clientsByGroupId.putLast(groupId, clients);
     if (clientsByGroupId.size() > MAX_GROUP_COUNT) {
       clientsByGroupId.pollFirstEntry();
+      recordTakeover(nanoClock.getAsLong());
     }
   }
 }

@@ -24,6 +24,9 @@ final class Takeover {
     if (currentTerm > term) {
       term = currentTerm;
       startNanos = cluster.getEventLoop().getNanoTime();
+      if (term > 1) {
+        lostMembers.recordTakeover(startNanos);
+      }
     }
   }
 
