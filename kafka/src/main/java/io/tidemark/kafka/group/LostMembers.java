@@ -27,7 +27,7 @@ final class LostMembers {
     }
 
     void extendDeadline(Member member, long lossNanos) {
-      long deadlineNanos = lossNanos + TimeUnit.MILLISECONDS.toNanos(member.request.rebalanceTimeoutMillis());
+      long deadlineNanos = lossNanos + TimeUnit.MILLISECONDS.toNanos(member.getMaxPollIntervalMillis());
       if (deadlineNanos - reconnectDeadlineNanos > 0) {
         reconnectDeadlineNanos = deadlineNanos;
       }

@@ -1,6 +1,7 @@
 package io.tidemark.kafka.group;
 
 import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Member {
   static final byte[] NO_BYTES = {};
   private static final String KAFKAJS_ASSIGNOR = "RoundRobinAssigner";
+  private static final int DEFAULT_MAX_POLL_INTERVAL_MILLIS = 300_000;
   private static final String SARAMA_ID = "sarama";
 
   /** The answer to JoinGroup. Only the group's leader gets the {@code members}. */
@@ -63,6 +65,12 @@ final class Member {
       case UNNAMED -> !request.protocols().containsKey(KAFKAJS_ASSIGNOR) && !request.clientId().equals(SARAMA_ID);
       case RECENT_LIBRDKAFKA, OTHER -> true;
     };
+  }
+
+  /** aiokafka, which names no software, sends its session timeout as the rebalance timeout. */
+  int getMaxPollIntervalMillis() {
+    return Math.max(request.rebalanceTimeoutMillis(),
+        caller.getSoftware() == ClientSoftware.UNNAMED ? DEFAULT_MAX_POLL_INTERVAL_MILLIS : 0);
   }
 
   /** Returns whether a commit of {@code offset} may cover records that were delivered before this membership. */
