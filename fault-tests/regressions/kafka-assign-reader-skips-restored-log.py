@@ -5,6 +5,8 @@ CONTROL=1 assigns the log again.
 """
 from kafka_harness import *
 
+POLICY_VIOLATION = 44
+
 
 def check_behavior() -> tuple[bool, str]:
     with start_cluster() as cluster, contextlib.closing(create_kafka_reader(cluster)) as reader:
@@ -25,8 +27,11 @@ def check_behavior() -> tuple[bool, str]:
             reader.assign([TopicPartition(LOG, 0, 0)])
         message = reader.poll(60)
         require(message is not None, "no record and no error within 60 s")
-        if not message.error():
-            return message.offset() == 0, f"the first offset after the restore was {message.offset()}"
+        outcome = f"the first offset after the restore was {message.offset()}; error: {message.error()}"
+        if IS_CONTROL:
+            return not message.error() and message.offset() == 0, outcome
+        if not message.error() or message.error().code() != POLICY_VIOLATION:
+            return False, outcome
         cluster.call("log", "resume-kafka", LOG)
         with contextlib.closing(create_kafka_reader(cluster)) as successor:
             successor.assign([TopicPartition(LOG, 0, 200)])
