@@ -15,6 +15,7 @@ One entry per bug or kind of bug found after release 0.1.0: how it showed, its c
 
 | Area | Contents |
 | --- | --- |
+| [archive](bugs/archive) | Instances, pins and restores from the archive |
 | [cluster](bugs/cluster) | Leadership, clocks, the catalog and the controller |
 | [consumers](bugs/consumers) | Readers, checkpoints and projections |
 | [interfaces](bugs/interfaces) | The command line, HTTP, the console and metrics |

@@ -122,4 +122,6 @@
 | [212 The standing delay](212-standing-delay.md) | Why the limit on readers starved them on fast links |
 | [216 Relays under faults and overload](216-relays-under-faults-and-overload.md) | Dead relays, large entries and trials; why overload still ends too many sessions |
 | [246 The restored offset](246-restored-offset.md) | Why it comes from the voters' logs, and not from the leader's end or commit point |
+| [250 One history per instance](250-archive-instances.md) | When a log forks its archive, and which instances a restore omits |
 | [255 The state has a budget per node](255-state-budget.md) | What a log forgets or refuses when its node is short of heap |
+| [270 Rights in the archive](270-archived-rights.md) | Which grants, tokens and quotas a restore selects |

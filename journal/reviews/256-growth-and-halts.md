@@ -20,7 +20,7 @@ a client chooses. [The limits](../../docs/reference/limits.md) give the bounds.
 These still have no bound per process:
 
 - The catalog keeps the end offset of every deleted log's name, and a node one entry per replica that it has deleted since its start.
-- The client objects of the pooled HTTP sessions and tokens, count toward no budget.
+- The client objects of the pooled HTTP sessions and tokens count toward no budget.
 - A proxy's shares of direct memory add up to more than it has ([entry 210](../decisions/210-late-readers.md#paused-readers)).
 
 ## Paths to a halt

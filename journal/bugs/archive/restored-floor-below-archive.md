@@ -14,6 +14,6 @@ a retired instance forgot its floor, and that a later partition had to inherit i
 **Cost.** Protected consumers can be evicted. `--to` is refused if no snapshot of that time covers the floor; after a
 disk restore the floor can lack one.
 
-**Test.** `ArchiveRestoreTest.restoreToAnOffset...`, and
+**Test.** `ArchiveRestoreTest.restoreToAnOffsetTakesTheFloorOfTheArchiveAndEvictsTheConsumersBelowIt`, and
 `ArchiveHistoryTest.restoredDisksGiveUpOnlyTheRecordsThatALaterCutHasDeleted`. The partitioned case was checked only on
 real processes.
