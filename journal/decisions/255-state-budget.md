@@ -13,4 +13,8 @@ equal share of the budget is never restricted. [The limits](../../docs/reference
 - Session names and consumers cannot expire, so new ones are refused. A leader counts what it admits once per voter until its next
   measurement, because a partitioned registration reaches all leaders at once.
 
+Refusing new work instead of forgetting was rejected for answers, anonymous sessions and Kafka producers. Only new work makes those expire, so
+the refusal would never end, and refused checkpoints would also stop the cuts. By calculation, a heap of 4 GiB reaches that step at about
+9,000 replicas that each hold 512 answers to checkpoints, or 500 that each hold 4,096 anonymous sessions.
+
 Not covered: a node with a much smaller heap than the leaders of its logs.

@@ -11,5 +11,4 @@ series of removals incrementally, and writes the same records as before.
 
 **Cost.** A log recompresses one batch at a time.
 
-**Test.** `ConditionalAppendTest.keepsTheOrderOfOtherSessionsWhileItRecompressesBatches` checks the outcomes; no test of the suite measures
-the pause. `DecisionEvidenceTest`.
+**Test.** `CompressedConditionsTest`, `DecisionEvidenceTest`.

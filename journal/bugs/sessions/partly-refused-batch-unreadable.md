@@ -12,4 +12,4 @@ release 0.3.0 could write; new batches keep the limit of 17 MiB. A batch that th
 
 **Cost.** A client of 0.3.0 still cannot read a batch that was stored oversized.
 
-**Test.** `CompressionTest.removingTheFirstRecordEnlargesNoOther` and `readsAStoredBatchOfUpToTwiceTheLimit`.
+**Test.** `CompressionTest.removingTheFirstRecordEnlargesNoOther` and `readsAStoredBatchOfUpToTwiceTheLimit`; `CompressedConditionsTest`.
