@@ -160,7 +160,7 @@ public final class DuplicateCheck implements AutoCloseable {
   /** Only the entries say which numbers of {@code run} were stored. Such a record confirms no earlier line. */
   private void requireSparseRecord(long number, NewRecord record, SequenceRanges.Run run) {
     long offset = search.findOffset(number, Math.max(foundEndOffset, run.firstOffset()), run.lastOffset())
-        .orElseThrow(() -> createGap(number));
+        .orElseThrow(() -> search.isUnreadable(run.firstOffset()) ? createUnverified() : createGap(number));
     RecordSearch.Result result = findRecord(number, record, offset, offset);
     if (result == RecordSearch.Result.ABSENT) {
       throw createConflict("another record under number " + number);

@@ -100,6 +100,11 @@ public final class RecordSearch implements AutoCloseable {
     }
   }
 
+  /** Returns whether a search has found that {@code offset} is deleted or may not be read. */
+  boolean isUnreadable(long offset) {
+    return offset < firstReadableOffset;
+  }
+
   static long computeDigest(NewRecord record) {
     return RecordDigests.computeDigest(0, record.key(), record.value(), record.headers());
   }

@@ -1,7 +1,6 @@
 package io.tidemark.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.DuplicateCheck;
 import io.tidemark.client.AppendSession;
@@ -122,9 +121,9 @@ class MergedRunsTest {
     }
   }
 
-  /** A known issue: only its entry has the numbers of a batch with gaps. */
+  /** Only its entry has the numbers of a batch with gaps. */
   @Test
-  void expectedToFailConfirmsADeletedRecordOfABatchWithGaps() {
+  void reportsADeletedRecordOfABatchWithGapsAsUnverified() {
     try (TidemarkClient client = NODE.getNode().connectNativeClient();
         AppendSession session = client.openSession(logName, "s")) {
       IntStream.range(0, 1000).forEach(index -> session.append(2L * index, null, new byte[]{'a'}));
@@ -134,8 +133,7 @@ class MergedRunsTest {
 
     var response = api.send("POST", numbered + 1000, "{'value':'a'}");
 
-    assertThatThrownBy(response::assertSuccess).isInstanceOf(AssertionError.class);
-    response.assertFailure(409, "NUMBER_GAP");
+    response.assertFailure(409, "NUMBER_UNVERIFIED");
   }
 
   private int findConflictLine(int firstNumber, String body) {

@@ -38,6 +38,13 @@ public record MirroredFile<T>(FileSystem fileSystem, Path file, FileFormat<T> fo
     }
   }
 
+  /** Returns the copy that is written first, unless it is damaged. Repairs nothing. */
+  public Optional<T> readFirstCopy() throws IOException {
+    try (FileHandle handle = fileSystem.openFile(file, OpenOption.DIRECT)) {
+      return readCopy(handle, 0);
+    }
+  }
+
   /** Stores the value. If the file is new, the caller flushes its directory. */
   public void writeValue(T value) throws IOException {
     try (FileHandle handle = fileSystem.openFile(file, OpenOption.CREATE, OpenOption.DIRECT)) {

@@ -54,16 +54,15 @@ public final class VoteTable {
     FileSystem fileSystem = context.fileSystem();
     file = new MirroredFile<>(fileSystem, path, FORMAT, COPY_BYTES);
     executor = new SerialExecutor(context.writeExecutor(), () -> true);
-    boolean exists = fileSystem.exists(path);
     FileOperations.unshareFile(fileSystem, path);
-    Optional<Rows> stored = file.recoverValue();
+    Optional<Rows> stored = recoverRows();
     enabled = isEnabled;
     if (stored.isPresent()) {
       durableRows = stored.get().byLogId();
       rows.putAll(durableRows);
       rows.keySet().removeIf(isStored.negate());
     } else if (isEnabled) {
-      if (exists) {
+      if (fileSystem.exists(path)) {
         LOGGER.warn("{} is unreadable; replicas that lack a vote will rejoin their logs", path);
       }
       try {
@@ -122,6 +121,19 @@ public final class VoteTable {
   /** Frees the row of a replica that is closed. */
   public synchronized void removeRow(long logId) {
     rows.remove(logId);
+  }
+
+  /** An interrupted creation leaves one copy without rows. It holds no vote, so a full disk need not complete it. */
+  private Optional<Rows> recoverRows() throws IOException {
+    try {
+      return file.recoverValue();
+    } catch (DiskFullException e) {
+      if (file.readFirstCopy().filter(copy -> copy.byLogId().isEmpty()).isEmpty()) {
+        throw e;
+      }
+      FileOperations.deleteRecursively(file.fileSystem(), file.file());
+      return Optional.empty();
+    }
   }
 
   private void writeQueuedRows() {

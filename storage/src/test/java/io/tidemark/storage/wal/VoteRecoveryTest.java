@@ -8,6 +8,8 @@ import io.tidemark.core.log.HardState;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
+import io.tidemark.storage.fs.FileHandle;
+import io.tidemark.storage.fs.FileSystem.OpenOption;
 import io.tidemark.storage.io.FileOperations;
 import io.tidemark.storage.io.MirroredFile;
 import io.tidemark.storage.io.StorageContext;
@@ -64,6 +66,27 @@ class VoteRecoveryTest {
   }
 
   @Test
+  void opensOnAFullDiskAfterAnInterruptedCreation() throws IOException {
+    disk.delete(Path.of("/data/votes"));
+    openTable();
+    removeSecondCopyAndFillDisk();
+
+    table = openTable();
+
+    assertThat(trySaveVote(OTHER_LOG_ID)).as("the replica's own file takes the vote").isFalse();
+  }
+
+  @Test
+  void keepsTheOnlyCopyOfAVoteOnAFullDisk() throws IOException {
+    removeSecondCopyAndFillDisk();
+
+    assertThatIOException().isThrownBy(this::openTable);
+
+    disk.setCapacityBytes(1 << 30);
+    assertThat(recoverAfterPowerLoss()).isEqualTo(VOTED);
+  }
+
+  @Test
   void refusesRowsBeyondItsCapacityUntilALogIsDeleted() throws IOException {
     long logId = Long.MAX_VALUE;
     for (int rowCount = 1; rowCount < 1_350; rowCount++) {
@@ -75,6 +98,14 @@ class VoteRecoveryTest {
 
     assertThat(trySaveVote(logId)).isTrue();
     assertThat(recoverAfterPowerLoss()).isEqualTo(VOTED);
+  }
+
+  private void removeSecondCopyAndFillDisk() throws IOException {
+    try (FileHandle handle = disk.openFile(Path.of("/data/votes"), OpenOption.WRITE)) {
+      handle.truncate(32 << 10);
+      handle.flush();
+    }
+    disk.setCapacityBytes(disk.getUsedBytes());
   }
 
   private VoteTable openTable() throws IOException {
