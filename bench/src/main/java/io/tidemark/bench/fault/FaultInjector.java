@@ -31,6 +31,7 @@ public final class FaultInjector {
   private final Duration startTimeout;
   private final Set<Integer> killedNodeIds = new HashSet<>();
   private final List<String> unexpectedExits = new ArrayList<>();
+  private final LoggedExceptions loggedExceptions = new LoggedExceptions();
   private final AtomicInteger copyCount = new AtomicInteger();
   /** Shared by operations that create processes or files; {@link #disable} waits for them. */
   private final ReentrantReadWriteLock operations = new ReentrantReadWriteLock();
@@ -128,10 +129,11 @@ public final class FaultInjector {
     return FileCorruption.corruptRandomBytes(getDataDirectory(nodeId), random);
   }
 
-  /** Returns a description of each exit that this object did not cause, since the last call. */
+  /** Describes each exit that this object did not cause and each unexpected exception, since the last call. */
   public synchronized List<String> takeUnexpectedExits() throws IOException {
     for (LocalNode node : cluster.getNodes()) {
       checkNode(node.getNodeId());
+      unexpectedExits.addAll(loggedExceptions.takeLines(node.getLogFile()));
     }
     List<String> exits = List.copyOf(unexpectedExits);
     unexpectedExits.clear();
