@@ -13,6 +13,9 @@ A store without a marker gets one from one voter at a time, each with its own ra
 nothing can change its id, and only ids with archived objects bind other logs. A leader that twice fails to read what a majority reads hands over. Writes check the
 marker first, and only a marker creates a root directory.
 
+**Gap in the first fix.** The probe only read, so a leader with a read-only mount never handed over; a second independent test found that. After failed uploads the voters now
+also write `@stores/write-probe`, and they take turns in creating a marker.
+
 **Rejected.** Letting only the leader create the marker, and handing over until it works, moves the leadership for ever if every node has its own directory.
 Waiting for format 4 before any upload would stop new archives in a cluster whose upgrade is held up, so under format 3 the leader still decides alone.
 

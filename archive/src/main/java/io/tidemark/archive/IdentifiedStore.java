@@ -33,6 +33,11 @@ public record IdentifiedStore(ObjectStore store, long storeId) implements Object
                 : error));
   }
 
+  /** Fails unless the store holds the marker and accepts a write. */
+  public CompletableFuture<Void> checkWrite() {
+    return putObject(MARKER_DIRECTORY + "/write-probe", List.of(new byte[1]));
+  }
+
   @Override
   public String getUri() {
     return store.getUri();

@@ -32,10 +32,11 @@ public final class ArchiveMessage {
    * Asks a voter which store it finds at {@code uri}. Needs format 4. Answered with {@link StoreMarkers}.
    *
    * @param storeId the marker to read, or 0 to list them all
-   * @param creates whether the voter creates a marker in a store that has none
+   * @param writes whether the voter also tests a write; with {@code storeId} 0, whether it creates a marker in a store
+   *        that has none
    */
   @WireTag(230)
-  public record ReadStoreMarkers(long logId, String uri, long storeId, boolean creates) implements LogRequest {}
+  public record ReadStoreMarkers(long logId, String uri, long storeId, boolean writes) implements LogRequest {}
 
   /**
    * The ids of the markers that a voter has read.

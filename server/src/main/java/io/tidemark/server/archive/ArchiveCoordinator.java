@@ -188,8 +188,8 @@ final class ArchiveCoordinator {
   private void probeAfterFailure() {
     if (storeConfirmed && !probingAfterFailure) {
       probingAfterFailure = true;
-      Runnable onEnd = () -> replica.scheduleTask(PROBLEM_DELAY_NANOS, () -> probingAfterFailure = false);
-      storeProbe.findStore(archive.findState().orElseThrow().storeId(), _ -> onEnd.run(), _ -> onEnd.run());
+      storeProbe.checkWrites(archive.findState().orElseThrow().storeId(),
+          () -> replica.scheduleTask(PROBLEM_DELAY_NANOS, () -> probingAfterFailure = false));
     }
   }
 

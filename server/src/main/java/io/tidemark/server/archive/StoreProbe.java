@@ -59,12 +59,13 @@ final class StoreProbe {
   /** Answers {@code request} from this node's view of the store. */
   static void readMarkers(ArchiveAccess archive, ReadStoreMarkers request, Consumer<Response> onResponse) {
     long knownId = archive.resources().findStoreId(request.uri()).orElse(0);
-    long newId = request.creates() ? archive.random().nextLong(1, MAX_STORE_ID) : 0;
+    long newId = request.writes() ? archive.random().nextLong(1, MAX_STORE_ID) : 0;
     archive.runOnStore(request.uri(), request.storeId(),
         store -> store instanceof IdentifiedStore identified
-            ? identified.checkMarker().thenApply(_ -> List.of(request.storeId()))
+            ? (request.writes() ? identified.checkWrite() : identified.checkMarker())
+                .thenApply(_ -> List.of(request.storeId()))
             : IdentifiedStore.listIds(store)
-                .thenCompose(ids -> ids.isEmpty() && request.creates()
+                .thenCompose(ids -> ids.isEmpty() && request.writes()
                     ? IdentifiedStore.createMarker(store, newId).thenApply(_ -> List.of(newId))
                     : CompletableFuture.completedFuture(ids)),
         ids -> onResponse.accept(new StoreMarkers(ids, knownId)), onResponse::accept);
@@ -76,7 +77,12 @@ final class StoreProbe {
    * @param requiredId the only acceptable store; 0 accepts any, and lets a voter create the marker of a new one
    */
   void findStore(long requiredId, LongConsumer onFound, Consumer<Failure> onFailure) {
-    new Round(requiredId, 0, onFound, onFailure).start();
+    new Round(requiredId, 0, onFound, onFailure).start(false);
+  }
+
+  /** Hands the leadership over if a majority without this node can write to the store. */
+  void checkWrites(long storeId, Runnable onEnd) {
+    new Round(storeId, 0, _ -> onEnd.run(), _ -> onEnd.run()).start(true);
   }
 
   /** One request to each voter that answers. */
@@ -102,20 +108,20 @@ final class StoreProbe {
       this.onFailure = onFailure;
     }
 
-    void start() {
+    void start(boolean writes) {
       replica.context().nodeDirectory().listDialedNodes(leader.getFollowers().stream()
           .filter(follower -> asksFollowers && follower.responsive()).map(FollowerStatus::nodeId)
           .filter(nodeId -> membership.getVoterSets().stream().anyMatch(voters -> voters.contains(nodeId))).toList())
           .forEach(follower -> followersById.put(follower.nodeId(), follower));
-      listNodeIds().forEach(nodeId -> sendRequest(nodeId, false, response -> onResponse(nodeId, response)));
+      listNodeIds().forEach(nodeId -> sendRequest(nodeId, writes, response -> onResponse(nodeId, response)));
     }
 
     private Stream<Integer> listNodeIds() {
       return Stream.concat(Stream.of(replica.getNodeId()), followersById.keySet().stream());
     }
 
-    private void sendRequest(int nodeId, boolean creates, Consumer<Response> onResponse) {
-      var request = new ReadStoreMarkers(replica.getLogId(), uri, requiredId, creates);
+    private void sendRequest(int nodeId, boolean writes, Consumer<Response> onResponse) {
+      var request = new ReadStoreMarkers(replica.getLogId(), uri, requiredId, writes);
       NodeInfo follower = followersById.get(nodeId);
       // The timeout grows, so that a store of any speed succeeds in the end.
       Duration timeout = BASE_TIMEOUT.multipliedBy(Math.min(1 + failureCount / 2, MAX_TIMEOUT_FACTOR));
@@ -202,22 +208,22 @@ final class StoreProbe {
     /** One voter at a time creates a marker with an id of its own, so only nodes that share a store agree on one. */
     private void createMarker() {
       leaderFailureCount = 0;
-      Optional<Integer> creatorId = listNodeIds().filter(nodeId -> Optional.ofNullable(markersByNodeId.get(nodeId))
-          .filter(markers -> markers.storeIds().isEmpty()).isPresent()).findFirst();
+      List<Integer> creatorIds = listNodeIds().filter(nodeId -> Optional.ofNullable(markersByNodeId.get(nodeId))
+          .filter(markers -> markers.storeIds().isEmpty()).isPresent()).toList();
       if (!listKnownIds().isEmpty()) {
         fail("the marker of the store that other logs use is missing on most voters, so that store was emptied or "
             + "replaced, or is not mounted");
-      } else if (creatorId.isEmpty() || creationCount > followersById.size()
+      } else if (creatorIds.isEmpty() || creationCount > followersById.size()
           || !isQuorum(markersByNodeId::containsKey)
           || needsInheritedObjects() && !markersByNodeId.containsKey(replica.getNodeId())) {
         fail("no store is shared by a majority of its voters; mount the same one on every node");
       } else {
-        sendRequest(creatorId.get(), true, response -> {
+        sendRequest(creatorIds.get(failureCount % creatorIds.size()), true, response -> {
           if (response instanceof Failure failure) {
             failureCount++;
             onFailure.accept(failure);
           } else if (isCurrent.getAsBoolean()) {
-            new Round(requiredId, creationCount + 1, onFound, onFailure).start();
+            new Round(requiredId, creationCount + 1, onFound, onFailure).start(false);
           }
         });
       }

@@ -44,6 +44,7 @@ public final class SimulatedObjectStore {
   private BiPredicate<Operation, String> startsReplacement = (_, _) -> false;
   private int replacedRequestCount;
   private List<Integer> unmountedNodeIds = List.of();
+  private List<Integer> readOnlyNodeIds = List.of();
 
   public SimulatedObjectStore(Scheduler scheduler, long seed) {
     this.scheduler = scheduler;
@@ -98,6 +99,11 @@ public final class SimulatedObjectStore {
   /** These nodes reach another, initially empty store, as if they shared a host that lacks the mount. */
   public void setUnmountedNodes(List<Integer> nodeIds) {
     unmountedNodeIds = nodeIds;
+  }
+
+  /** The writes of these nodes fail, without an effect. */
+  public void setReadOnlyNodes(List<Integer> nodeIds) {
+    readOnlyNodeIds = nodeIds;
   }
 
   public NavigableMap<String, byte[]> getUnmountedObjects() {
@@ -172,7 +178,8 @@ public final class SimulatedObjectStore {
       requestCounts.merge(operation, 1L, Long::sum);
       CompletableFuture<T> result = new CompletableFuture<>();
       long latencyNanos = random.nextLong(minLatencyNanos, maxLatencyNanos + 1);
-      boolean refused = isRefused.test(operation, key);
+      boolean refused =
+          isRefused.test(operation, key) || operation == Operation.PUT && readOnlyNodeIds.contains(nodeId);
       if (refused || random.drawChance(failureProbability)) {
         if (!refused && random.drawChance(0.7)) {
           scheduler.schedule(random.nextBoolean() ? 0 : random.nextLong(MAX_LATE_NANOS), () -> {

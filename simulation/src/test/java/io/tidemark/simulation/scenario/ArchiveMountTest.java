@@ -63,6 +63,17 @@ class ArchiveMountTest extends Scenario {
   }
 
   @Test
+  void leaderThatCannotWriteHandsOver() {
+    upgradeAllNodes();
+    store.setReadOnlyNodes(List.of(nodeA.getNodeId()));
+
+    enableArchive();
+    appendAndArchive(2);
+
+    assertThat(isLeader(nodeA)).isFalse();
+  }
+
+  @Test
   void leaderKeepsLeadingWhileNoMajorityReadsTheStore() {
     upgradeAllNodes();
     enableArchive();
