@@ -303,6 +303,24 @@ class ArchiveHistoryTest extends ArchiveScenario {
     assertThat(reader.isClosed(reader.selectManifest(LOG_NAME, ""))).isTrue();
   }
 
+  /** A known issue: only the running replicas know that the mark is due. */
+  @Test
+  void expectedToFailRemovedArchiveIsMarkedAlthoughItsLogIsDeletedBeforeTheStoreReturns() {
+    startWithLog(1);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("retain-bytes", "1MiB")));
+    appendAndArchive("a", 1);
+    cluster.getObjectStore().refuseRequests((_, _) -> true);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", "")));
+    awaitResult(deleteLog(log));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+    cluster.runFor(TIMEOUT);
+
+    boolean isClosed = createReader().isClosed(createReader().selectManifest(LOG_NAME, ""));
+    assertThatThrownBy(() -> assertThat(isClosed).isTrue()).isInstanceOf(AssertionError.class);
+  }
+
   private void backUpAllNodes() {
     backUpNodes(cluster.getNodes().stream().map(SimulatedNode::getNodeId).toList());
   }

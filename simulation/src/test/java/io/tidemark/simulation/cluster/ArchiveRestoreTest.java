@@ -7,6 +7,7 @@ import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.RestorePoint;
 import io.tidemark.core.retention.DecisionLog;
+import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
@@ -206,6 +207,38 @@ class ArchiveRestoreTest extends ArchiveScenario {
     cluster.runFor(Duration.ofSeconds(5));
 
     assertThat(listKeys("/entries/")).doesNotContain(firstKey);
+  }
+
+  /** A known issue: nothing tells this pin from that of a log that has yet to upload. */
+  @Test
+  void expectedToFailPinOfALogThatWasNeverCreatedIsRemoved() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    prepareRestore(Long.MAX_VALUE);
+
+    cluster.getNode(1).shiftWallClock(Duration.ofDays(30));
+    appendAndArchive("b", 3);
+
+    List<String> pinKeys = listKeys("/restores/");
+    assertThatThrownBy(() -> assertThat(pinKeys).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: the log uploads nothing before it has copied every snapshot. */
+  @Test
+  void expectedToFailRestoredLogUploadsAlthoughASnapshotIsDamagedAfterItsVerification() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[1000]));
+    awaitResult(deleteLog(log));
+    ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
+    cluster.getObjectStore().getObjects().get(listKeys("/snapshots/").getFirst())[500] ^= 1;
+
+    log = awaitResult(startRestoredLog(restore));
+    appendValue(log, "b");
+    cluster.runFor(TIMEOUT);
+
+    long archivedOffset = findState().flatMap(RetentionState::findArchive).orElseThrow().archived().offset();
+    assertThatThrownBy(() -> assertThat(archivedOffset).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
   /** Replaces the log by a restored one, whose replicas cannot read their restore point. */
