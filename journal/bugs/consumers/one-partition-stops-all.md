@@ -17,3 +17,4 @@ offset but the committed one skips or repeats records. The proxy needs a confirm
 **Later finds** of independent tests. An HTTP instance still needed every partition that it held; it now keeps the positions of a silent
 one in its state. A consumer that does not follow the log now reads the partitions that open, and then fails. The methods of a reader
 threw `IllegalArgumentException` for a partition that was not open yet, and now throw that partition's failure.
+Two instances that had deferred different partitions fenced each other, so partition 0 is now opened first and never deferred.

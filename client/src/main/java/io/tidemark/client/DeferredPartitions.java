@@ -12,15 +12,17 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Opens the partitions of a consumer so that one which has no majority or is full does not stop the others. If the
- * consumer follows its log, a background thread opens that one later.
+ * consumer follows its log, a background thread opens that one later. The first partition is never deferred, and is
+ * opened before any other, so its epoch decides which of two instances is the successor.
  */
 final class DeferredPartitions {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionedReader.class);
@@ -30,15 +32,26 @@ final class DeferredPartitions {
 
   private final BlockingClient client;
   private final Map<Response.LogLocation, TidemarkException> failures = new ConcurrentHashMap<>();
-  private volatile @Nullable OpenedPartition firstOpened;
+  private final CompletableFuture<OpenedPartition> firstOpened = new CompletableFuture<>();
 
   DeferredPartitions(BlockingClient client) {
     this.client = client;
   }
 
+  /** Opens the partition on whose success all others wait. */
+  void openFirst(Response.LogLocation location, Supplier<ConsumerInfo> openPartition) {
+    try {
+      firstOpened.complete(new OpenedPartition(location, openPartition.get()));
+    } catch (RuntimeException e) {
+      firstOpened.completeExceptionally(e);
+      throw e;
+    }
+  }
+
   /** Calls {@code openPartition}, and keeps a failure that a later attempt may overcome. */
   void openOrDefer(PartitionedReader reader, Response.LogLocation location,
       Consumer<Response.LogLocation> openPartition) {
+    client.await(firstOpened);
     try {
       openPartition.accept(location);
       failures.remove(location);
@@ -51,25 +64,12 @@ final class DeferredPartitions {
     }
   }
 
-  /** Records a partition whose epoch shows whether this instance has been replaced. */
-  void recordOpening(Response.LogLocation location, ConsumerInfo consumer) {
-    if (firstOpened == null) {
-      firstOpened = new OpenedPartition(location, consumer);
-    }
-  }
-
-  /** Throws if no partition has opened. With {@code follow}, starts retries until {@code reader} is closed. */
+  /** With {@code follow}, starts retries until {@code reader} is closed. */
   void startRetries(PartitionedReader reader, boolean follow, Consumer<Response.LogLocation> openPartition) {
-    if (failures.isEmpty()) {
+    if (failures.isEmpty() || !follow) {
       return;
     }
-    OpenedPartition opened = firstOpened;
-    if (opened == null) {
-      throw BlockingClient.recreateOnThisThread(failures.values().iterator().next());
-    }
-    if (!follow) {
-      return;
-    }
+    OpenedPartition opened = client.await(firstOpened);
     failures.forEach((location, failure) -> LOGGER.warn("Consumer {} is waiting for log {} after {}: {}",
         Names.quote(opened.consumer().name()), Names.quote(location.name()), failure.getCode(), failure.getMessage()));
     Thread thread = new Thread(() -> {

@@ -25,7 +25,7 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -160,20 +160,25 @@ public final class TidemarkClient implements AutoCloseable {
 
   /**
    * Like {@link #openConsumer(String, ReadOptions)}, for one instance that takes over all partitions of a log. It opens
-   * even if some have no majority or are full. If it follows the log, it takes those over as soon as it can; otherwise
-   * a poll throws their failure after the records of the others.
+   * even if some after partition 0 have no majority or are full, and the reader's methods for those throw that failure.
+   * If it follows the log, it takes them over as soon as it can; otherwise a poll fails after the others' records.
    */
   public PartitionedReader openPartitionedConsumer(String logName, ReadOptions options) {
     var deferred = new DeferredPartitions(client);
-    BiConsumer<PartitionedReader, Response.LogLocation> openPartition = (reader, location) -> {
+    BiFunction<PartitionedReader, Response.LogLocation, ConsumerInfo> openPartition = (reader, location) -> {
       LogConsumer consumer =
           resumeConsumer(location, options.openConsumer(client, location), options, reader.getMemory());
       reader.addConsumer(Partitions.findIndex(location.name()).orElse(0), consumer);
-      deferred.recordOpening(location, consumer.getInfo());
+      return consumer.getInfo();
     };
-    PartitionedReader opened = PartitionedReader.open(client, logName,
-        (reader, location) -> deferred.openOrDefer(reader, location, found -> openPartition.accept(reader, found)));
-    deferred.startRetries(opened, options.isFollowing(), partition -> openPartition.accept(opened, partition));
+    PartitionedReader opened = PartitionedReader.open(client, logName, (reader, location) -> {
+      if (Partitions.findIndex(location.name()).orElse(0) == 0 || Partitions.findIndex(logName).isPresent()) {
+        deferred.openFirst(location, () -> openPartition.apply(reader, location));
+      } else {
+        deferred.openOrDefer(reader, location, found -> openPartition.apply(reader, found));
+      }
+    });
+    deferred.startRetries(opened, options.isFollowing(), partition -> openPartition.apply(opened, partition));
     return opened;
   }
 

@@ -110,7 +110,7 @@ class UnavailablePartitionIT {
   }
 
   @Test
-  void proxyNeedsNoMetadataLogButAnEvictionNeedsPartitionZero() throws IOException {
+  void proxyNeedsNoMetadataLogButAConsumerAndAnEvictionNeedPartitionZero() throws IOException {
     admin.registerConsumer("orders", ConsumerRegistration.fromFloor("billing"));
     String proxy = cluster.getLocalCluster().getProxies().getFirst().loadConfig().address().toString();
     pauseNodes(FIRST_MAJORITY);
@@ -118,6 +118,10 @@ class UnavailablePartitionIT {
     try (LogReader reader = client.openReader("orders:1", ReadOptions.fromFloor().proxy(proxy))) {
       assertThat(reader.poll(TestCluster.TIMEOUT)).hasSize(1);
     }
+    // Two instances that each lacked another partition would fence each other.
+    assertThatThrownBy(
+        () -> shortTimeoutClient.openPartitionedConsumer("orders", ReadOptions.fromCheckpoint("billing").follow(true)))
+        .isInstanceOf(TidemarkException.class);
     // The consumer's declaration would arrive later, and hold the floor again.
     assertThatThrownBy(() -> shortTimeoutClient.getAdmin().evictConsumer("orders:1", "billing", "test"))
         .isInstanceOf(TidemarkException.class);
