@@ -13,6 +13,7 @@ do all after an outage above 6 s, and renewals keep a log awake.
 
 The second attempt let each leader do the waiting, so no shard was assigned while elections came every 6 s, and `ArchiveFaultsIT` failed. A
 leader now reserves such a shard for one instance, which keeps its first deadline under later leaders. An HTTP instance cannot keep a
-deadline, nor can a client of 0.3.0, so those still wait for a leader that lasts 6 s.
+deadline, nor can a client of 0.3.0, so those still wait for a leader that lasts 6 s. A key shard of that log which nobody has opened needs no wait;
+without that rule, `ProcessFaultsIT` once saw no cut.
 
 **Test.** `ShardTest.movesTheShardsOfADeadInstanceWhileEachLeaderLastsLessThanALease`, `ShardTest.waitsForTheLeaseOfAnInstanceThatIsCutOffWithTheLeader`, `ShardCoordinatorTest`.

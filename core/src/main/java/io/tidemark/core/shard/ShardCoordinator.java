@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -48,8 +49,11 @@ public final class ShardCoordinator {
   /**
    * Answers an instance, as the leader of {@code leaderTerm} since {@code termStartNanos}. A majority must have
    * confirmed that since the request arrived, so that the lease ends within its duration from the next election.
+   *
+   * @param isUnopened selects the shards that no instance can be reading, whatever an earlier leader has assigned
    */
-  public Response renewShards(LogRequest.RenewShards request, long leaderTerm, long termStartNanos, long nowNanos) {
+  public Response renewShards(LogRequest.RenewShards request, long leaderTerm, long termStartNanos, long nowNanos,
+      IntPredicate isUnopened) {
     int shardCount = request.shardCount();
     if (shardCount < 0 || shardCount > MAX_SHARD_COUNT || !Names.isValidName(request.consumerName())
         || Stream.concat(request.heldShards().stream(), request.reservedShards().stream())
@@ -81,7 +85,8 @@ public final class ShardCoordinator {
     // The instance does the waiting, so that it does not start again with each election.
     long delayNanos = leaderTerm > 1 ? termStartNanos + Limits.SHARD_LEASE.toNanos() - nowNanos : -1;
     Map<Boolean, List<Integer>> shardsByReserved = assigned.stream()
-        .collect(Collectors.partitioningBy(shard -> delayNanos >= 0 && !group.reportedShards().get(shard)));
+        .collect(Collectors.partitioningBy(shard -> delayNanos >= 0 && !group.reportedShards().get(shard)
+            && !isUnopened.test(shard)));
     return new ConsumerResponse.ShardAssignment(shardsByReserved.getOrDefault(false, List.of()),
         shardsByReserved.getOrDefault(true, List.of()),
         delayNanos < 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(delayNanos) + 1);

@@ -73,6 +73,6 @@ class ShardCoordinatorTest {
             List.of());
     return ((ConsumerResponse.ShardAssignment) coordinator.renewShards(request, term,
         TimeUnit.MILLISECONDS.toNanos(termStartMillis),
-        TimeUnit.MILLISECONDS.toNanos(nowMillis))).shards();
+        TimeUnit.MILLISECONDS.toNanos(nowMillis), _ -> false)).shards();
   }
 }

@@ -9,6 +9,7 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.Replica;
+import io.tidemark.core.retention.ShardHolders;
 import io.tidemark.core.shard.ShardCoordinator;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.core.state.Proposal;
@@ -122,7 +123,9 @@ final class ReplicaRequests {
       Leader leader = raft.getLeader();
       responder.respond(!passed || leader == null ? replica.createNotLeaderFailure()
           : shardCoordinator.renewShards(request, raft.getTerm(), leader.getTermStartNanos(),
-              context.eventLoop().getNanoTime()));
+              context.eventLoop().getNanoTime(),
+              shard -> ShardHolders.isUnopened(replica.getRetention(), request.consumerName(), shard,
+                  request.shardCount())));
     });
   }
 

@@ -78,6 +78,19 @@ class ShardTest extends Scenario {
   }
 
   @Test
+  void newLeaderWaitsOnlyForTheShardsThatWereOpened() {
+    assertThat(commitAndGetOutcome(createRegistration(SHARD_COUNT))).isEqualTo("OK");
+    assertThat(commitAndGetOutcome(createOpenCommand(SHARD_COUNT))).isEqualTo("OK");
+    transferLeadership(nodeB);
+    instances.add(new ShardMembership(client.getAsyncClient(), log, "indexer", SHARD_COUNT));
+    instances.getFirst().join();
+
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(instances.getFirst().claimAssignment().shards()).containsExactly(1, 2, 3, 4, 5);
+  }
+
+  @Test
   void refusesAnInstanceOfAnEarlierRegistration() {
     assertThat(commitAndGetOutcome(createRegistration(8))).isEqualTo("OK");
     assertThat(commitAndGetOutcome(new ConsumerCommand.UnregisterConsumer("indexer"))).isEqualTo("OK");
