@@ -25,7 +25,6 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
@@ -165,20 +164,14 @@ public final class TidemarkClient implements AutoCloseable {
    */
   public PartitionedReader openPartitionedConsumer(String logName, ReadOptions options) {
     var deferred = new DeferredPartitions(client);
-    BiFunction<PartitionedReader, Response.LogLocation, ConsumerInfo> openPartition = (reader, location) -> {
-      LogConsumer consumer =
-          resumeConsumer(location, options.openConsumer(client, location), options, reader.getMemory());
-      reader.addConsumer(Partitions.findIndex(location.name()).orElse(0), consumer);
-      return consumer.getInfo();
-    };
     PartitionedReader opened = PartitionedReader.open(client, logName, (reader, location) -> {
       if (Partitions.findIndex(location.name()).orElse(0) == 0 || Partitions.findIndex(logName).isPresent()) {
-        deferred.openFirst(location, () -> openPartition.apply(reader, location));
+        deferred.openFirst(location, () -> openPartition(reader, location, options));
       } else {
-        deferred.openOrDefer(reader, location, found -> openPartition.apply(reader, found));
+        deferred.openOrDefer(reader, location, found -> openPartition(reader, found, options));
       }
     });
-    deferred.startRetries(opened, options.isFollowing(), partition -> openPartition.apply(opened, partition));
+    deferred.startRetries(opened, options.isFollowing(), partition -> openPartition(opened, partition, options));
     return opened;
   }
 
@@ -209,6 +202,13 @@ public final class TidemarkClient implements AutoCloseable {
   LogReader openReader(Response.LogLocation location, SubscriptionSpec spec, long consumerEpoch,
       @Nullable ReadMemory memory) {
     return addReader(LogReader.open(client, location, spec, consumerEpoch, null, memory, readers::remove));
+  }
+
+  private ConsumerInfo openPartition(PartitionedReader reader, Response.LogLocation location, ReadOptions options) {
+    LogConsumer consumer =
+        resumeConsumer(location, options.openConsumer(client, location), options, reader.getMemory());
+    reader.addConsumer(Partitions.findIndex(location.name()).orElse(0), consumer);
+    return consumer.getInfo();
   }
 
   private LogConsumer resumeConsumer(Response.LogLocation location, ConsumerInfo consumer, ReadOptions options,

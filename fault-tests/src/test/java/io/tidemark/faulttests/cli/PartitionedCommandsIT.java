@@ -124,8 +124,13 @@ class PartitionedCommandsIT {
     }
     Files.move(store, archiveDirectory.resolve("moved"));
     Files.createFile(store);
-    assertThat(cluster.runCommand("log delete deleted --timeout 3s --json").parseLines().getLast().has("error"))
-        .isTrue();
+    // An attempt may time out before the deletion has begun.
+    long startNanos = System.nanoTime();
+    do {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(TestCluster.TIMEOUT);
+      assertThat(cluster.runCommand("log delete deleted --timeout 3s --json").parseLines().getLast().has("error"))
+          .isTrue();
+    } while (!cluster.runCommand("read deleted:0 --json").toString().contains("UNKNOWN_LOG"));
 
     admin.updateSettings("deleted", Map.of("archive-uri", ""));
 

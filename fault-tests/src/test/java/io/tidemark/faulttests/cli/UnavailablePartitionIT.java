@@ -27,6 +27,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Of six nodes, 1 to 5 hold the metadata log and partition 0, and 2 to 6 hold partition 1. */
 @Tag("long")
@@ -83,12 +84,10 @@ class UnavailablePartitionIT {
     String deferredState = resumed.suspend(Long.MAX_VALUE);
 
     try (ShardedConsumer consumer = client.joinConsumer("orders", "indexer");
-        PartitionedReader reader =
-            shortTimeoutClient.openPartitionedConsumer("orders", ReadOptions.fromCheckpoint("exporter").follow(true))) {
+        PartitionedReader reader = openConsumer("exporter")) {
       assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(0);
       assertThatThrownBy(() -> reader.getNextOffset(1)).isInstanceOf(TidemarkException.class);
-      CommandResult read = cluster.runCommand("read orders --consumer printed --commit=on-write --timeout 4s --json");
-      assertThat(read.parseLines()).extracting(line -> line.has("error")).containsExactly(false, true);
+      assertThat(readWithCommit("printed")).extracting(line -> line.has("error")).containsExactly(false, true);
       assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
       assertThat(consumer.getPartition()).isZero();
       assertThatThrownBy(() -> shortTimeoutClient.getAdmin(token).unregisterConsumer("orders", "retired"))
@@ -132,6 +131,28 @@ class UnavailablePartitionIT {
     assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
     assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
     return consumer.suspend(Long.MAX_VALUE);
+  }
+
+  /** Repeats the opening while partition 0 misses the short timeout. */
+  private static PartitionedReader openConsumer(String name) {
+    for (long startNanos = System.nanoTime();;) {
+      try {
+        return shortTimeoutClient.openPartitionedConsumer("orders", ReadOptions.fromCheckpoint(name).follow(true));
+      } catch (TidemarkException e) {
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as(e.getMessage()).isLessThan(TestCluster.TIMEOUT);
+      }
+    }
+  }
+
+  /** Repeats the command while it prints only an error, since partition 0 may miss the short timeout. */
+  private static List<JsonNode> readWithCommit(String name) throws IOException {
+    for (long startNanos = System.nanoTime();;) {
+      List<JsonNode> lines =
+          cluster.runCommand("read orders --commit=on-write --timeout 4s --json --consumer " + name).parseLines();
+      if (lines.size() > 1 || System.nanoTime() - startNanos > TestCluster.TIMEOUT.toNanos()) {
+        return lines;
+      }
+    }
   }
 
   private void pauseNodes(List<Integer> nodeIds) throws IOException {
