@@ -12,7 +12,7 @@ a client chooses. [The limits](../../docs/reference/limits.md) give the bounds.
 | Key tables; hashes of waiting batches | 64 MiB; the queue | 1/8 of the heap; the quota of incoming batches |
 | Replicas and their descriptors | 4,096 partitions | `ReplicaLimit` |
 | Subscriptions, forwarded ones included | 16,384 | 1/5 of the heap |
-| Beginnings of frames without a reservation | 512 KiB | 1/8 of direct memory |
+| Beginnings of frames without a reservation | About 64 KiB while frames wait | 1/2 of direct memory |
 | Waiting Kafka frames | 128 KiB and one read | The quota of incoming batches |
 | Decompression | 17 MiB per batch | `LargeBatchPermits`; validation takes one batch per event loop |
 | A client's routes | | 8,192 and those in use |

@@ -93,10 +93,10 @@ public final class MemoryQuota {
 
   /**
    * Counts the buffers that hold the beginnings of frames, which have no reservation yet. Returns whether all of them
-   * are within the capacity.
+   * are within four times the capacity, beyond which allocations are about to fail.
    */
   public boolean addUnreservedBytes(long deltaBytes) {
-    return unreservedBytes.addAndGet(deltaBytes) / 2 <= classCapacityBytes;
+    return unreservedBytes.addAndGet(deltaBytes) / 8 <= classCapacityBytes;
   }
 
   /** Returns whether half of the capacity for small or for large reservations is used, so that none should be idle. */

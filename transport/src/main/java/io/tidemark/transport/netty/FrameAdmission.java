@@ -68,8 +68,8 @@ final class FrameAdmission {
   }
 
   /**
-   * Counts the buffer of a frame that is not admitted, or 0 once it is. While those of all connections exceed the
-   * quota's capacity, a connection that needs a larger one is closed.
+   * Counts the buffer of a frame that is not admitted, or 0 once it is. While those of all connections exceed their
+   * limit, a connection that needs a larger one is closed.
    */
   void setUnreservedBytes(int sizeBytes) {
     MemoryQuota quota = unreservedBytes == 0 ? getQuota.get() : chargedQuota;
@@ -81,6 +81,12 @@ final class FrameAdmission {
         onStalled.run();
       }
     }
+  }
+
+  /** Returns whether the next read should be small, because its frame would have to wait with all that was read. */
+  boolean mustLimitRead() {
+    MemoryQuota quota = reservation != null && reservation.isGranted() ? null : getQuota.get();
+    return quota != null && quota.hasWaiters();
   }
 
   /** Returns whether the socket must not be read. */

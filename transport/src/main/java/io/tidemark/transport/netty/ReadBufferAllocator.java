@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,10 +22,12 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
   private static final int MAX_READS_PER_ITERATION = 4;
 
   private final Supplier<@Nullable ByteBuf> partialFrames;
+  private final BooleanSupplier mustLimitRead;
 
-  ReadBufferAllocator(Supplier<@Nullable ByteBuf> partialFrames) {
+  ReadBufferAllocator(Supplier<@Nullable ByteBuf> partialFrames, BooleanSupplier mustLimitRead) {
     super(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES);
     this.partialFrames = partialFrames;
+    this.mustLimitRead = mustLimitRead;
     maxMessagesPerRead(MAX_READS_PER_ITERATION);
   }
 
@@ -41,7 +44,11 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
       ByteBuf partialFrame = partialFrames.get();
-      return partialFrame != null ? partialFrame : super.allocate(allocator);
+      if (partialFrame != null) {
+        return partialFrame;
+      }
+      return guess() > INITIAL_READ_BYTES && mustLimitRead.getAsBoolean() ? allocator.ioBuffer(INITIAL_READ_BYTES)
+          : super.allocate(allocator);
     }
 
     @Override

@@ -95,8 +95,8 @@ class MemoryQuotaTest {
   }
 
   @Test
-  void closesConnectionsOnceTheBeginningsOfFramesExceedTheCapacity() {
-    MemoryQuota smallQuota = new MemoryQuota(MIB, loop);
+  void closesConnectionsOnceTheBeginningsOfFramesExceedTheirLimit() {
+    MemoryQuota smallQuota = new MemoryQuota(MIB / 4, loop);
     AtomicInteger closedCount = new AtomicInteger();
     List<FrameDecoder> decoders = new ArrayList<>();
     for (int index = 0; index < 40; index++) {
@@ -109,6 +109,19 @@ class MemoryQuotaTest {
     assertThat(closedCount).as("buffers of 32 KiB beyond 1 MiB").hasValue(8);
     decoders.forEach(FrameDecoder::releasePartialFrame);
     assertThat(smallQuota.addUnreservedBytes(MIB)).isTrue();
+  }
+
+  @Test
+  void limitsReadsOnlyWhileOtherFramesWait() {
+    FrameAdmission admission = createAdmission();
+    Reservation holder = quota.reserve(16 * MIB);
+    assertThat(admission.mustLimitRead()).isFalse();
+
+    quota.reserve(3 * MIB);
+    assertThat(admission.mustLimitRead()).isTrue();
+
+    holder.close();
+    assertThat(admission.mustLimitRead()).isFalse();
   }
 
   private FrameAdmission createAdmission() {
