@@ -41,6 +41,7 @@ import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,6 +50,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Checks docs/guide/filters-and-shards.md against real nodes. */
 @ExtendWith(TestCluster.Resolver.class)
+@Tag("long")
 class FiltersAndShardsTest {
   private static final int RECORD_COUNT = 3000;
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(20);

@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.extension.ExtendWith;
@@ -39,6 +40,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Runs docs/guide/payments.md against a real PostgreSQL. */
 @ExtendWith(TestCluster.Resolver.class)
 @EnabledIfEnvironmentVariable(named = PostgresServer.VARIABLE, matches = ".+")
+@Tag("long")
 class PaymentsTest {
   private static final String LOG_NAME = "orders";
   private static final int WRITER_COUNT = 4;

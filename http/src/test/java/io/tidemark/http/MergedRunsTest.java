@@ -10,10 +10,12 @@ import io.tidemark.client.TidemarkClient;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Repeats numbers of which the session does not remember the exact offset. */
+@Tag("long")
 class MergedRunsTest {
   @RegisterExtension
   static final SharedNode NODE = new SharedNode();

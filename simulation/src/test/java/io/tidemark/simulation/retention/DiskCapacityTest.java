@@ -21,11 +21,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node's files stay within {@code disk-capacity}. The simulated disks are larger, so no failed write hides that. */
+@Tag("long")
 class DiskCapacityTest {
   private static final int CAPACITY_BYTES = 32 << 20;
   private static final int RECORD_BYTES = 64 << 10;

@@ -17,9 +17,11 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Retention on simulated disks that are exactly as large as the nodes believe. */
+@Tag("long")
 class SmallDiskTest {
   private static final long DISK_BYTES = 48 << 20;
   private static final int RECORD_BYTES = 64 << 10;

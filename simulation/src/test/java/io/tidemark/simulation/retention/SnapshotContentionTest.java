@@ -17,9 +17,11 @@ import io.tidemark.simulation.network.MessageRule;
 import java.time.Duration;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Copies of a stored snapshot continue when a source is overloaded or silent. */
+@Tag("long")
 class SnapshotContentionTest {
   private final SimulatedCluster cluster = SimulatedCluster.builder().nodeCount(3).seed(1).start();
   private final Response.LogLocation log = cluster.createLog("orders", Map.of());

@@ -23,11 +23,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read replica copies committed entries from a follower, serves current reads, and is part of no quorum. */
+@Tag("long")
 class ReadReplicaTest extends MoveScenario {
   private final SimulatedNode readReplica = findSpareBeside(nodeB);
   /** The nodes that have sent entries to the read replica. */
