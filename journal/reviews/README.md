@@ -29,3 +29,4 @@
 | [245 Console and quotas](245-console-and-quotas.md) | Quotas on every interface through a kill, the console during outages, and advice for a refused snapshot |
 | [247 Changed tests](247-changed-tests.md) | The campaign, fault runs and upgrade on the merged code; a sharded consumer that could not join a partition, and two dropped tests |
 | [256 Growth and halts](256-growth-and-halts.md) | What clients can make grow, its bounds, and every path to a halt |
+| [280 Changed tests](280-changed-tests.md) | Fault runs that missed a survived exception, a script that accepted any error, and changed expectations; by reading only |
