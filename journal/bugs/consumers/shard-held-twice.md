@@ -17,3 +17,7 @@ deadline, nor can a client of 0.3.0, so those still wait for a leader that lasts
 without that rule, `ProcessFaultsIT` once saw no cut.
 
 **Test.** `ShardTest.movesTheShardsOfADeadInstanceWhileEachLeaderLastsLessThanALease`, `ShardTest.waitsForTheLeaseOfAnInstanceThatIsCutOffWithTheLeader`, `ShardCoordinatorTest`.
+
+**Two regressions of the shorter wait,** found by an independent model-run test; in each a key ended on an old record. An instance kept a reservation's deadline although it had
+missed a whole term, whose leader had renewed the other lease. It now keeps one only across consecutive terms (`ShardReservationsTest`). And a shard counted as unopened after an
+operator's checkpoint or a new registration, of which a cut-off instance knows nothing. Now only a shard that was never opened skips the wait (`ShardCommandsTest`).

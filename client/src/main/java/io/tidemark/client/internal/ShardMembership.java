@@ -13,9 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -46,8 +44,7 @@ public final class ShardMembership {
   private final String consumerName;
   private final int shardCount;
   private final Set<Integer> heldShards = new TreeSet<>();
-  /** By reserved shard, the time at which any other instance's lease of it has expired. */
-  private final Map<Integer, Long> reservationDeadlines = new TreeMap<>();
+  private final ShardReservations reservations = new ShardReservations();
   private final CompletableFuture<Response> firstAssignment = new CompletableFuture<>();
   private Assignment assignment = new Assignment(0, List.of());
   private @Nullable Failure failure;
@@ -128,12 +125,12 @@ public final class ShardMembership {
   }
 
   private void expireLease() {
-    if (!(assignment.shards().isEmpty() && heldShards.isEmpty() && reservationDeadlines.isEmpty())
+    if (!(assignment.shards().isEmpty() && heldShards.isEmpty() && reservations.getShards().isEmpty())
         && client.getEventLoop().getNanoTime() - leaseStartNanos > Limits.SHARD_LEASE.toNanos()) {
       assignment = new Assignment(assignment.leaseId() + 1, List.of());
       // A leader would take a report of these for a lease, and give them to this instance or take them from another.
       heldShards.clear();
-      reservationDeadlines.clear();
+      reservations.clear();
     }
   }
 
@@ -157,19 +154,8 @@ public final class ShardMembership {
     Set<Integer> held = new HashSet<>(shards);
     return client.callLeader(location,
         new LogRequest.RenewShards(location.logId(), consumerName, instanceId, sequence++, shardCount, shards, hasLeft,
-            reservationDeadlines.keySet().stream().filter(shard -> !hasLeft && !held.contains(shard)).toList()),
+            reservations.getShards().stream().filter(shard -> !hasLeft && !held.contains(shard)).toList()),
         RENEWAL_TIMEOUT);
-  }
-
-  /** Returns the assigned shards, and the reserved ones whose first delay has passed. */
-  private List<Integer> selectReadableShards(ConsumerResponse.ShardAssignment assigned) {
-    long nowNanos = client.getEventLoop().getNanoTime();
-    reservationDeadlines.keySet().retainAll(new HashSet<>(assigned.reservedShards()));
-    assigned.reservedShards().forEach(
-        shard -> reservationDeadlines.putIfAbsent(shard,
-            nowNanos + TimeUnit.MILLISECONDS.toNanos(assigned.delayMillis())));
-    return Stream.concat(assigned.shards().stream(), reservationDeadlines.entrySet().stream()
-        .filter(reservation -> nowNanos - reservation.getValue() >= 0).map(Map.Entry::getKey)).sorted().toList();
   }
 
   private synchronized void handleResponse(Response response, long sendNanos) {
@@ -187,7 +173,8 @@ public final class ShardMembership {
     if (response instanceof ConsumerResponse.ShardAssignment assigned) {
       hasReportedOutage = false;
       leaseStartNanos = sendNanos;
-      assignment = new Assignment(assignment.leaseId(), selectReadableShards(assigned));
+      assignment = new Assignment(assignment.leaseId(),
+          reservations.selectReadableShards(assigned, client.getEventLoop().getNanoTime()));
       firstAssignment.complete(assigned);
     }
     client.getEventLoop().schedule(RENEWAL_INTERVAL_NANOS, this::renewLease);

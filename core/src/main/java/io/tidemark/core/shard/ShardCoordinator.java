@@ -89,7 +89,7 @@ public final class ShardCoordinator {
             && !isUnopened.test(shard)));
     return new ConsumerResponse.ShardAssignment(shardsByReserved.getOrDefault(false, List.of()),
         shardsByReserved.getOrDefault(true, List.of()),
-        delayNanos < 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(delayNanos) + 1);
+        delayNanos < 0 ? 0 : TimeUnit.NANOSECONDS.toMillis(delayNanos) + 1, leaderTerm);
   }
 
   private void removeExpiredInstances(long leaderTerm, long nowNanos) {

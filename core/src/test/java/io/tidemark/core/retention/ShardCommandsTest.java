@@ -48,6 +48,19 @@ class ShardCommandsTest {
   }
 
   @Test
+  void shardStaysOpenedAfterAnOperatorsCheckpointAndANewRegistration() {
+    openShard(0, 2);
+    applyCommand(new ConsumerCommand.Checkpoint("indexer:0", ConsumerCommand.Checkpoint.ANY_EPOCH, 50));
+
+    assertThat(ShardHolders.isUnopened(log.state, "indexer", 0, 2)).isFalse();
+    assertThat(ShardHolders.isUnopened(log.state, "indexer", 1, 2)).isTrue();
+
+    applyCommand(new ConsumerCommand.UnregisterConsumer("indexer"));
+    applyCommand(createRegistration("indexer", 0, 2));
+    assertThat(ShardHolders.isUnopened(log.state, "indexer", 0, 2)).isFalse();
+  }
+
+  @Test
   void rewindFencesAShardBelowItsOffsetAndKeepsItsCheckpoint() {
     applyCommand(new ConsumerCommand.Checkpoint("indexer:0", openShard(0, 2).epoch(), 100));
     long laggingEpoch = openShard(1, 2).epoch();

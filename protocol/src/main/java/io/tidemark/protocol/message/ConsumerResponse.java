@@ -18,11 +18,12 @@ public sealed interface ConsumerResponse extends Response {
    * The shards that the instance should read. It releases any others.
    *
    * @param reservedShards those for which an earlier leader may have given a lease to another instance. This one may
-   *        read each once it has stayed reserved for {@code delayMillis}, under this leader and any later ones
+   *        read each once it has stayed reserved for {@code delayMillis}, under the leaders of consecutive terms
+   * @param term the leader's
    */
   @WireTag(244)
   record ShardAssignment(List<Integer> shards, List<Integer> reservedShards,
-      long delayMillis) implements ConsumerResponse {}
+      long delayMillis, long term) implements ConsumerResponse {}
 
   @WireTag(114)
   record ConsumerList(List<ConsumerInfo> consumers) implements ConsumerResponse {}
