@@ -21,3 +21,7 @@ without that rule, `ProcessFaultsIT` once saw no cut.
 **Two regressions of the shorter wait,** found by an independent model-run test; in each a key ended on an old record. An instance kept a reservation's deadline although it had
 missed a whole term, whose leader had renewed the other lease. It now keeps one only across consecutive terms (`ShardReservationsTest`). And a shard counted as unopened after an
 operator's checkpoint or a new registration, of which a cut-off instance knows nothing. Now only a shard that was never opened skips the wait (`ShardCommandsTest`).
+
+**`ArchiveFaultsIT` failed again with no cut.** Its first fault came 2.1 s after the registration, just before the end of the 2 s for which a new group waits. Faults then came every few
+seconds, and two of four shards were never opened, so they held the floor. That wait protects holders, and a shard that was never opened under a settled leader has none. Such
+shards are now assigned after 0.3 s. The test is unchanged.

@@ -26,6 +26,8 @@ import java.util.stream.Stream;
 public final class ShardCoordinator {
   /** How long a new group assigns no free shard, so that every holder that can reach it has reported. */
   private static final long DISCOVERY_NANOS = Limits.SHARD_LEASE.toNanos() / 3;
+  /** The same for a shard that can have no holder. Instances that start together still divide those first. */
+  private static final long UNOPENED_DISCOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
   private static final int MAX_INSTANCE_COUNT = 4096;
   private static final int MAX_SHARD_COUNT = ShardNames.MAX_JOINED_COUNT;
 
@@ -79,11 +81,13 @@ public final class ShardCoordinator {
     request.heldShards().forEach(instance.shards::set);
     group.reportedShards().or(instance.shards);
     request.reservedShards().forEach(instance.shards::set);
-    List<Integer> assigned = instance.hasLeft ? List.of()
-        : selectShards(group, instance, shardCount, nowNanos - group.creationNanos() >= DISCOVERY_NANOS);
-    assigned.forEach(instance.shards::set);
     // The instance does the waiting, so that it does not start again with each election.
     long delayNanos = leaderTerm > 1 ? termStartNanos + Limits.SHARD_LEASE.toNanos() - nowNanos : -1;
+    long groupAgeNanos = nowNanos - group.creationNanos();
+    List<Integer> assigned = instance.hasLeft ? List.of()
+        : selectShards(group, instance, shardCount, shard -> groupAgeNanos >= DISCOVERY_NANOS
+            || groupAgeNanos >= UNOPENED_DISCOVERY_NANOS && delayNanos < 0 && isUnopened.test(shard));
+    assigned.forEach(instance.shards::set);
     Map<Boolean, List<Integer>> shardsByReserved = assigned.stream()
         .collect(Collectors.partitioningBy(shard -> delayNanos >= 0 && !group.reportedShards().get(shard)
             && !isUnopened.test(shard)));
@@ -100,12 +104,12 @@ public final class ShardCoordinator {
   }
 
   /** The oldest instances get the remainder of the division, and each keeps its own shards first. */
-  private static List<Integer> selectShards(Group group, Instance instance, int shardCount, boolean assignsFreeShards) {
+  private static List<Integer> selectShards(Group group, Instance instance, int shardCount, IntPredicate isAssignable) {
     List<Instance> instances = group.instances().values().stream().filter(other -> !other.hasLeft).toList();
     int quota = shardCount / instances.size() + (instances.indexOf(instance) < shardCount % instances.size() ? 1 : 0);
     BitSet otherShards = new BitSet();
     instances.stream().filter(other -> !other.equals(instance)).forEach(other -> otherShards.or(other.shards));
-    return IntStream.concat(instance.shards.stream(), IntStream.range(0, assignsFreeShards ? shardCount : 0))
+    return IntStream.concat(instance.shards.stream(), IntStream.range(0, shardCount).filter(isAssignable))
         .filter(shard -> !otherShards.get(shard)).distinct().limit(quota).sorted().boxed().toList();
   }
 }

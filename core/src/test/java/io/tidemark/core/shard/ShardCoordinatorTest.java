@@ -15,6 +15,7 @@ class ShardCoordinatorTest {
   private long termStartMillis;
   private long nowMillis;
   private long sequence;
+  private boolean areShardsUnopened;
 
   @BeforeEach
   void assignAllShardsToInstance1() {
@@ -62,6 +63,20 @@ class ShardCoordinatorTest {
   }
 
   @Test
+  void assignsUnopenedShardsAtTheSecondRenewalUnlessAnEarlierLeaderMayHaveDoneSo() {
+    areShardsUnopened = true;
+    assertThat(renewShards(2, 2)).isEmpty();
+    nowMillis += 400;
+    assertThat(renewShards(2, 2)).containsExactly(0, 1);
+
+    term++;
+    termStartMillis = nowMillis;
+    renewShards(3, 2);
+    nowMillis += 400;
+    assertThat(renewShards(3, 2)).isEmpty();
+  }
+
+  @Test
   void ignoresAnInstanceWithAnotherShardCount() {
     renewShards(2, 8);
     assertThat(renewShards(1, 4, 0, 1, 2, 3)).containsExactly(0, 1, 2, 3);
@@ -73,6 +88,6 @@ class ShardCoordinatorTest {
             List.of());
     return ((ConsumerResponse.ShardAssignment) coordinator.renewShards(request, term,
         TimeUnit.MILLISECONDS.toNanos(termStartMillis),
-        TimeUnit.MILLISECONDS.toNanos(nowMillis), _ -> false)).shards();
+        TimeUnit.MILLISECONDS.toNanos(nowMillis), _ -> areShardsUnopened)).shards();
   }
 }
