@@ -1,33 +1,68 @@
 # Open work
 
-What is unfinished, unexplained or next, as of `3a61536d`. Disk format 3 is the only new version of release 0.3.0, and is not released yet. [Known issues](../docs/known-issues.md) lists the open bugs;
-many of its rows have no test.
+What is unfinished, unexplained or next, as of `511cfd45`. Disk format 4 is the only new version of release 0.4.0, and is not released yet. The Maven version is still 0.3.0.
+[Known issues](../docs/known-issues.md) lists the open bugs. **Most of its rows still have no test that is expected to fail.**
 
-## First: put these into the manual
+## First: losses and wrong answers with a fix left to try
 
-They were measured after its last change ([entry 207](measurements/207-full-job-for-ten-minutes.md), [entry 248](measurements/248-last-rows.md)).
-
-- `docs/performance.md`: replication with each leader, TLS at 60,000/s, a paused and a killed leader at 150,000/s, and entry 248.
-- `docs/known-issues.md` lacks two rows. A starved successor made a leader's pause cost 3.9 s. A run of the full job with TLS and faults gave no result, for an unknown reason.
-- **`mvn verify` takes 11 min 45 s on two cores,** over its limit of ten. Tag the four slowest classes as `long`.
-
-## Correctness
-
-| Item | State |
+| Bug | Next |
 | --- | --- |
-| A Kafka reader with `assign` skips records after a restore | Given up, with an attempt and a [proof](bugs/kafka/kafka-topic-ids-miss-restore.md) |
-| A token misses a restore that looks like a power loss, after a wrong clock and 256 leaderships | Given up; recorded restores are fixed |
-| A read without a token after the restore of a copy taken under load | Fixed in the simulator, [except for one window](decisions/246-restored-offset.md#limits). Repeat the real run of review 240 that found it |
-| Commands behind a retained record cannot be cut | Given up, with a [proof](bugs/cluster/plain-use-stops-log.md) |
-| A full log on full disks refuses a first snapshot above its quota | Given up in entry 234; an archive or `--uri` frees the log |
-| `ClientContext` keeps the routes of deleted logs | A row and a test |
-| `many-logs` ended as `incomplete` in three runs | The cause and the violation counts [were not kept](measurements/228-many-logs-on-tmpfs.md). Repeat it against `46cc8422` |
+| kafkajs stores a record without a key twice after a stall of over 10 s; its `commitOffsets()` undoes a rewind | The broker [holds a doubtful batch](bugs/kafka/kafkajs-redistributes-retry.md) for 10 s only. That check also makes a repeated value stall, a regression that was kept |
+| Two members process one partition after rare changes of the coordinator | Store the membership, instead of [rebuilding it](bugs/kafka/coordinator-change-assigns-partition-twice.md) |
+| `acks=0` records are reordered after a stalled link | Fence the forwarded requests of a closed connection at the leader |
+| A deleted log's unlisted partition returns | Record the deletion for all ids. For partition 0 this is a regression of [the fix that permits the deletion](bugs/restores/discarded-first-partition-holds-name.md) |
+| A disk restore of the catalog revives rights; a former admin keeps a snapshot kind | Not attempted beyond a manual step |
+| A removed archive's end mark is lost; a raised floor lacks a snapshot | Replicate the pending mark; refuse, or keep the snapshot |
+| An only founder's `format`, outdated requests below format 3, tokens after a wrong clock, the restored offset's window, compressed batches of 0.1.0, lookups after a clock was ahead | Not attempted |
 
-**The soak of an hour ran on earlier code,** before quotas, the console's history, block stripes, the handover of starved leaders and grouped appends. Repeat it with `fault-tests/run-soak`, and the external scripts too.
-Its direct memory rose by 12 MB, which is unexplained.
+## Promises that gained a condition
 
-Not covered by a test: a cycle among proxies on real processes; quotas in the history checker; the console's history in the simulator; enlarged segments in campaigns. `PausedReadersTest` also passes without its fix.
-`LimitedBandwidthTest`, `PausedHostRoutingTest`, `ProxyRecoveryTest`, `StripedReadTest`, `SharedReadTest` and `RackRelayTest` pass with their seeds, but not with every schedule.
+Each should be restored or confirmed as a limit.
+
+- Above a third of the heap, a log forgets answers and anonymous sessions before their stated numbers. With half of direct memory in waiting frames, connections are closed.
+- A restore to a time before a cut evicts protected consumers.
+- Only kafka-clients and librdkafka 2.14 or later read from their rack. Running librdkafka members need `consumer resume` after a rewind.
+- Without the metadata log's majority, only `admin-users` can administer a log.
+- The manual's contradictions on clocks, hash collisions, three HTTP settings, `cleanup.policy=compact` and recreated logs were settled by naming the exception.
+
+## Not done
+
+- **Tests that may hide a bug.** `LimitedBandwidthTest`, `PausedHostRoutingTest`, `ProxyRecoveryTest`, `StripedReadTest`, `SharedReadTest` and `RackRelayTest` pass only with their seeds.
+  `PausedReadersTest` passes without its fix. `restoreBackups` erases the markers. The recorder's change in review 206, the exception in `EvictionsAreJustified`, and the
+  `incomplete` runs of `many-logs` are unexplained.
+- **Possible flakes.** `ArchiveFaultsIT` and `ProcessFaultsIT` fail with no cut if their shards are [never opened](bugs/consumers/shard-held-twice.md). `KafkaFaultsSuite` failed once at a
+  load of 170, when kafkajs resumed at its old position after a rejoin. `ConsumerContractTest.reportsAnEvictionAndKeepsIt` has a possible race. Few new tests on real processes were repeated five times.
+- **Fixes without a test in the repository:** the Kafka broker behind one cut link, aiokafka after an outage, the eviction by a restore on later partitions, the memory permits of filters, and
+  the recovery of an oversized batch and checkpoint that 0.3.0 stored. Several of the later tests of the archive and of Kafka were not run without their fixes.
+- **Fixes that no independent test has seen:** the last three changes to shard leases, the smaller reads of waiting connections, and the latest gaps closed in forks and recovery. The
+  suspension of Kafka reads, dead letters, cut-off admins and the bounds on the heap were only read.
+- **Coverage.** The Spin model and the campaigns have no forks or restores of an archive. The consumer contract covers Java on disks, not the command line, HTTP, archives or proxies. Default nodes were not run at every stated limit.
+- **Recovery.** The rows found by reasoning are neither reproduced nor refuted. Nobody has checked that late proxies recover after an overload, or repeated the run in which a late budget gave `DISK_FULL`.
+  A proxy's bounds still exceed its direct memory. A reader of many partitions [still bursts](../fault-tests/known-issues/partitioned-read-bursts-past-quota.py) past its quota in most runs.
+- **Runs on the final code:** the soak, 10,000 seeds, all mutants, the promise checks, the upgrade from 0.2.0, the Kafka ecosystem, and the time of `mvn verify` on two cores. Nine suites were tagged `long` since it took 11 min 45 s.
+  The external promise check needs `consumer resume`, `log resume-kafka` and an exact `--instance`.
+- `docs/performance.md` lacks entries [207](measurements/207-full-job-for-ten-minutes.md), [248](measurements/248-last-rows.md) and [281](measurements/281-cost-of-format-4.md).
+- The client recognizes a wait for the archive and an unlisted partition by the text of a message.
+
+Given up, with a proof or an attempt: [commands behind a retained record](bugs/cluster/plain-use-stops-log.md) cannot be cut, and a full log on full disks refuses a first snapshot above its quota (entry 234).
+
+## Leads of independent tests, not run
+
+- `RepairService` serves repairs without checking whether its own history was discarded. A stale `shared-epochs` file could revive truncated records. A damaged header of the open shared segment may cut all its logs.
+- `DecisionLog.recent`, Kafka commit metadata and copied consumer declarations may be unbounded. Repeated `session delete` may exceed a full log's budget.
+- `ifEnd(0)` does not take 0 for a recreated log's first offset.
+- A damaged manifest of a drill may block even `--instance`. A pin of a killed restore of 0.3.0 may fail every sweep. A sweep can race a fork's pin. A stale copy of the store and a reboot once forked a healthy log.
+  `archive retire` may hit a live instance if two sites share a `cluster-id`. The handover from a hung store may take minutes.
+- A stale Kafka commit after an eviction and a new registration; a proxy of 0.3.0 that ignores the suspension after a restore; a replaced static member after a change of coordinator; a false error 30 for a group without a log after a restart.
+
+## Checks that passed
+
+| Check | Commit | Result |
+| --- | --- | --- |
+| The 92 external scripts of this release's bugs | `d8743534` | 91; the quota burst failed |
+| The 157 older external scripts | `10f486e9` | 152. Four are known not to pass. `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
+| Campaign, seeds 1 to 2,000; `run-faults local --seed 7 --duration 2m` | `752617e2` | Passed |
+| Rolling upgrade from 0.3.0 | `d169277c` | Passed |
 
 ## Next: the main job
 
@@ -77,6 +112,9 @@ These use an interface that a fix has changed. Each passes with this change, and
 | `cut-off-node-resolves-deleted-log` | Expect offset 1 for the new log's first record |
 | `kafka-assign-reader-skips-recreated-log`, and `ManyLogs` of the promise check | Expect the new first offset, or create the log with first offset 0 |
 | `read-commit-behind-two-pipes` | Accept the refusal, with the checkpoint at 0 |
+
+`second-restore-replays-with-later-settings` must first retire the lost site, since a second restore now asks for `--instance`. `deferred-partition-fences-successor` can no longer set up its
+case, because a partitioned consumer now needs partition 0 to start.
 
 ## Working in parallel
 

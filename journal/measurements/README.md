@@ -36,3 +36,4 @@
 | [222 The append path in turn, again](222-append-path-in-turn-again.md) | `stall`, `peak` and `light` beside 0.2.0, the baseline and BookKeeper; TLS costs more than before |
 | [228 500 logs on tmpfs](228-many-logs-on-tmpfs.md) | Three unverified runs at a p99 of 134 to 390 ms |
 | [248 The last rows before 0.3.0](248-last-rows.md) | `mvn verify` on two cores |
+| [281 What the fixes of format 4 cost](281-cost-of-format-4.md) | `stall` in turn with 0.3.0 |

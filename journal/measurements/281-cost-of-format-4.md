@@ -1,0 +1,16 @@
+# What the fixes of format 4 cost
+
+`tidemark bench --workload workloads/stall.json` ran three times each for release 0.3.0 (`64a2c9ed`) and for `ef80b2a8`, alternately, on one 32-core virtual machine that ran
+nothing else. Its processors waited at most 6 s per run for the host's. All six runs verified at 150,000 appends/s.
+
+| Commit | Append p99, ms | Server CPU, s per million records | Largest resident memory of a node, MiB |
+| --- | --- | --- | --- |
+| `64a2c9ed` | 8.8, 5.7, 5.2 | 39.8, 38.9, 38.8 | 1,088, 1,044, 1,048 |
+| `ef80b2a8` | 8.9, 5.9, 5.6 | 40.4, 39.1, 38.5 | 1,077, 1,059, 1,033 |
+
+The differences are within the spread of the release's own runs.
+
+An earlier series on a busy host says less. Its processors waited 128 to 657 s per run of the release, which verified three times, and 772, 279 and 81 s for `ef80b2a8`.
+The first of those ended as `incomplete`, and the other two verified. Latencies and the cause of that result were not kept.
+
+This workload has no archive, shards or Kafka clients. The file of each [bug](../README.md#bugs) names the costs of those fixes, which are mostly in availability.
