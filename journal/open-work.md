@@ -62,6 +62,7 @@ Given up, with a proof or an attempt: [commands behind a retained record](bugs/c
 | The 92 external scripts of this release's bugs | `d8743534` | 91; the quota burst failed |
 | The 157 older external scripts | `10f486e9` | 152. Four are known not to pass. `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
 | Campaign, seeds 1 to 2,000; `run-faults local --seed 7 --duration 2m` | `752617e2` | Passed |
+| `.ci/run`, the demo, and the emulated full job with proxies | `511cfd45` | Passed |
 | Rolling upgrade from 0.3.0 | `d169277c` | Passed |
 
 ## Next: the main job

@@ -13,4 +13,8 @@ The differences are within the spread of the release's own runs.
 An earlier series on a busy host says less. Its processors waited 128 to 657 s per run of the release, which verified three times, and 772, 279 and 81 s for `ef80b2a8`.
 The first of those ended as `incomplete`, and the other two verified. Latencies and the cause of that result were not kept.
 
-This workload has no archive, shards or Kafka clients. The file of each [bug](../README.md#bugs) names the costs of those fixes, which are mostly in availability.
+The full job on emulated machines, with read proxies and seed 1, gave no usable comparison either. Only the first of six alternating runs verified, one of the release with 330 s of such waiting.
+The other two of the release and all three of `511cfd45` waited 1,050 to 1,829 s, and ended as `incomplete` without a violation. One run of `511cfd45` on another, idle machine verified at
+15,000 appends/s, with an append p99 of 22 ms and a delivery p99 of 68 ms. Repeat the comparison.
+
+`stall` has no archive, shards or Kafka clients. The file of each [bug](../README.md#bugs) names the costs of those fixes, which are mostly in availability.
