@@ -124,7 +124,12 @@ public final class SimulatedClient {
 
   public CompletableFuture<SnapshotInfo> uploadSnapshot(Response.LogLocation log, long offset, String kind,
       byte[] content) {
-    return new SnapshotUpload(asyncClient, log, new SnapshotCommand.BeginSnapshot(offset, kind, content.length),
+    return uploadSnapshot(log, new SnapshotCommand.BeginSnapshot(offset, kind, content.length), content);
+  }
+
+  public CompletableFuture<SnapshotInfo> uploadSnapshot(Response.LogLocation log, SnapshotCommand.BeginSnapshot command,
+      byte[] content) {
+    return new SnapshotUpload(asyncClient, log, command,
         (position, chunk) -> System.arraycopy(content, (int) position, chunk, 0, chunk.length),
         asyncClient.getEventLoop()).start();
   }

@@ -4,6 +4,7 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -60,6 +61,14 @@ final class EvictionsAreJustified extends Invariant {
         .anyMatch(Decision.Type.REFUSAL_START::equals);
     return current.formatVersion() >= FormatVersion.V3 && isRefusing
         && previous.snapshots().stream().anyMatch(snapshot -> snapshot.offset() == checkpointOffset
-            && snapshot.offset() >= current.floorOffset() && !current.snapshots().contains(snapshot));
+            && snapshot.offset() >= current.floorOffset() && !current.snapshots().contains(snapshot)
+            && hasSuccessor(current, snapshot));
+  }
+
+  private static boolean hasSuccessor(RetentionView view, SnapshotInfo removed) {
+    Comparator<SnapshotInfo> order =
+        Comparator.comparingLong(SnapshotInfo::offset).thenComparingLong(SnapshotInfo::snapshotId);
+    return view.snapshots().stream()
+        .anyMatch(snapshot -> snapshot.kind().equals(removed.kind()) && order.compare(snapshot, removed) > 0);
   }
 }

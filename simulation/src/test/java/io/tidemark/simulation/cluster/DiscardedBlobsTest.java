@@ -6,10 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotRequest;
+import io.tidemark.protocol.model.Precondition;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.storage.fs.FileHandle;
@@ -30,11 +33,14 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Replicas whose disks hold snapshots and decision pages of a discarded history under current names. */
 @SuppressWarnings("NullAway.Init") // Each test calls createHistories.
+@ParameterizedClass(name = "erasesMarkers={0}")
+@ValueSource(booleans = {false, true})
 class DiscardedBlobsTest extends RestoreScenario {
   private Response.LogLocation log;
   private List<SimulatedFileSystem.Image> discardedImages;
@@ -225,7 +231,8 @@ class DiscardedBlobsTest extends RestoreScenario {
         offset = appendValue(log, "x".repeat(1 << 16));
       }
       snapshots = publishSnapshots("current", offset);
-      awaitResult(cluster.client.commitCommand(log, new PolicyCommand.Trim(offset)));
+      awaitResult(cluster.client.getAsyncClient().commitCommand(log, new PolicyCommand.Trim(offset),
+          Optional.of(new Precondition(getLeaderEpochId(), 0, Optional.empty(), false)), TIMEOUT));
     }
     cluster.runFor(Duration.ofSeconds(5));
     // The discarded history has no records, so after a cut its replicas need a checkpoint.
@@ -235,16 +242,24 @@ class DiscardedBlobsTest extends RestoreScenario {
   }
 
   private List<SnapshotInfo> publishSnapshots(String content, long offset) {
+    long leaderEpochId = offset == 0 ? 0 : getLeaderEpochId();
     List<SnapshotInfo> published = new ArrayList<>();
     for (int index = 0; index < 6; index++) {
       // Snapshot ids are entry indexes, so different strides make some ids of the two histories equal.
       if (content.equals("current")) {
         awaitResult(cluster.client.commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "8MiB"))));
       }
-      published.add(awaitResult(
-          cluster.client.uploadSnapshot(log, offset, "kind-" + index, content.getBytes(StandardCharsets.UTF_8))));
+      published.add(awaitResult(cluster.client.uploadSnapshot(log,
+          new SnapshotCommand.BeginSnapshot(offset, "kind-" + index, content.length(), leaderEpochId),
+          content.getBytes(StandardCharsets.UTF_8))));
     }
     return published;
+  }
+
+  /** Returns the position token that an offset above a detected restore needs. */
+  private long getLeaderEpochId() {
+    return ((ReadResponse.Version) awaitResult(cluster.client.queryLog(log, new Query.GetOffsets(true)))).version()
+        .endLeaderEpochId();
   }
 
   private void addDecisions(int decisionCount) {

@@ -24,10 +24,13 @@ import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores, formatted disks and changed addresses, which are beyond the invariants of a single history. */
+@ParameterizedClass(name = "erasesMarkers={0}")
+@ValueSource(booleans = {false, true})
 class IdentityTest extends RestoreScenario {
   @ParameterizedTest
   @ValueSource(strings = {"payments", "_schemas"})

@@ -14,10 +14,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The partitions of a log are created and deleted together. */
+@ParameterizedClass(name = "erasesMarkers={0}")
+@ValueSource(booleans = {false, true})
 class PartitionedLogTest extends RestoreScenario {
   @Test
   void createsPartitionsWithLeadersOnEveryNode() {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.Parameter;
 
 /** A cluster whose nodes are backed up and restored. */
 abstract class RestoreScenario {
@@ -27,6 +28,14 @@ abstract class RestoreScenario {
   static final List<Integer> JOINED_IDS = List.of(6, 7, 8, 9, 10);
 
   private final Map<Integer, SimulatedFileSystem.Image> backups = new TreeMap<>();
+  /** The logs that have moved since the last backup or restore, by id, so that the metadata log is the first. */
+  private final Map<Long, Response.LogLocation> movedLogs = new TreeMap<>();
+  /**
+   * Whether {@link #restoreBackups} restores onto new hosts, which have no markers, instead of the documented way. A
+   * parameterized subclass runs with both values.
+   */
+  @Parameter
+  boolean erasesMarkers;
   LargeCluster cluster;
 
   void startCluster(int founderCount, int nodeCount) {
@@ -37,12 +46,33 @@ abstract class RestoreScenario {
   void backUpNodes(List<Integer> nodeIds) {
     cluster.runFor(Duration.ofSeconds(1));
     nodeIds.forEach(nodeId -> backups.put(nodeId, cluster.getNode(nodeId).getFileSystem().copyImage()));
+    movedLogs.clear();
   }
 
-  /** Restores whole hosts, so that neither a durability marker nor a marker shows the restore. */
+  /**
+   * Follows docs/guide/backups.md. If all nodes are restored, that includes {@code log trust-disks} for each log that
+   * has moved since the backup and asks for it. All other logs must resume without an operator.
+   */
   void restoreBackups() {
-    backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).getMarkerStore().eraseMarker());
+    if (erasesMarkers) {
+      backups.keySet().forEach(nodeId -> cluster.getNode(nodeId).getMarkerStore().eraseMarker());
+    }
     restoreDisksAndReboot();
+    if (!erasesMarkers && backups.size() == cluster.getNodes().size()) {
+      movedLogs.values().forEach(this::trustDisksIfSuggested);
+    }
+    movedLogs.clear();
+  }
+
+  private void trustDisksIfSuggested(Response.LogLocation log) {
+    List<Integer> waitingIds = cluster.getNodes().stream()
+        .filter(node -> node.findStatus(log.logId()).filter(status -> status.waitingFor().contains("log trust-disks"))
+            .isPresent())
+        .map(SimulatedNode::getNodeId).toList();
+    if (!waitingIds.isEmpty()) {
+      trustDisks(log, waitingIds);
+      cluster.runFor(Duration.ofSeconds(5));
+    }
   }
 
   void restoreDisksAndReboot() {
@@ -108,6 +138,7 @@ abstract class RestoreScenario {
   }
 
   void moveLog(Response.LogLocation log, List<Integer> voters) {
+    movedLogs.put(log.logId(), log);
     cluster.callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), voters, List.of(), List.of(), ""));
     cluster.pollUntil("the end of the move",
         () -> resolveLog(log.name()).replicas().stream().map(NodeInfo::nodeId).toList().equals(voters));

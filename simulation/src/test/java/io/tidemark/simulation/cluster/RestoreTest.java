@@ -2,6 +2,7 @@ package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
@@ -18,11 +19,14 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores that leave some disks, or the catalog, in another history than the rest. */
+@ParameterizedClass(name = "erasesMarkers={0}")
+@ValueSource(booleans = {false, true})
 class RestoreTest extends RestoreScenario {
   @Test
   void resumesMovedLogOnTrustAfterRestoreOfAllNodes() {
@@ -285,19 +289,24 @@ class RestoreTest extends RestoreScenario {
     Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1), wereClocksAhead,
         () -> cluster.getNodes().forEach(SimulatedNode::losePower));
 
-    assertThat(FOUNDER_IDS).noneMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
-    assertThat(cluster.getNode(2).findStatus(log.logId()).orElseThrow().waitingFor())
-        .contains("nodes [3] hold another history").doesNotContain("trust-disks");
-    cluster.getNode(3).eraseDisk();
-    cluster.getNode(3).start();
-    cluster.runFor(Duration.ofSeconds(10));
+    // Markers give the later history the higher terms whatever the clocks show, so only new hosts need an operator.
+    if (erasesMarkers) {
+      assertThat(FOUNDER_IDS).noneMatch(nodeId -> cluster.getNode(nodeId).isActive(log.logId()));
+      assertThat(cluster.getNode(2).findStatus(log.logId()).orElseThrow().waitingFor())
+          .contains("nodes [3] hold another history").doesNotContain("trust-disks");
+      cluster.getNode(3).eraseDisk();
+      cluster.getNode(3).start();
+      cluster.runFor(Duration.ofSeconds(10));
+    }
 
-    assertThat(readValues(log, 3)).containsExactly("kept", "current");
+    assertThat(FOUNDER_IDS)
+        .allSatisfy(nodeId -> assertThat(readValues(log, nodeId)).containsExactly("kept", "current"));
   }
 
   /** All three histories share one range of terms, and the second passes the start of the third within that range. */
   @Test
   void electsNoDiskOfDiscardedHistoryThatAdoptedHigherTerm() {
+    assumeTrue(erasesMarkers, "with markers, each history has its own range of terms");
     startCluster(5, 5);
     Response.LogLocation log = createLog("payments");
     SimulatedNode restored = cluster.getNode(3);
@@ -333,6 +342,7 @@ class RestoreTest extends RestoreScenario {
   /** A known issue: no disk shows which of two histories is the discarded one, so an operator must choose. */
   @Test
   void expectedToFailResumesByItselfAfterClockErrorAndPowerLoss() {
+    assumeTrue(erasesMarkers, "with markers, the log resumes");
     Response.LogLocation log = startWithDiskOfDiscardedHistory(3, Duration.ofHours(-1), false,
         () -> cluster.getNodes().forEach(SimulatedNode::losePower));
 

@@ -15,8 +15,12 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients that name no history can commit after a restore of all nodes. */
+@ParameterizedClass(name = "erasesMarkers={0}")
+@ValueSource(booleans = {false, true})
 class RestoredConsumerTest extends RestoreScenario {
   @Test
   void refusesCheckpointAndUploadOfDiscardedRecords() {

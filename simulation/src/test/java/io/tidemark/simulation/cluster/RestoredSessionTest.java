@@ -9,8 +9,12 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Response;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Sessions that outlive a restore of all nodes. */
+@ParameterizedClass(name = "erasesMarkers={0}")
+@ValueSource(booleans = {false, true})
 class RestoredSessionTest extends RestoreScenario {
   @Test
   void expiresSessionsWhoseOpeningOrLastBatchWasDiscarded() {
