@@ -246,8 +246,8 @@ public final class ReplicaStore implements LogStorage {
     entries.forEach(Entry::retain);
     // A queued truncation must come first: until then the file may hold other entries at these indexes.
     AtomicLong suspectIndex = new AtomicLong(Long.MAX_VALUE);
-    flushRouter.addOperation(
-        new WriteOperation.Repair(List.copyOf(entries), index -> suspectIndex.accumulateAndGet(index, Math::min)));
+    flushRouter.addOperation(new WriteOperation.Repair(List.copyOf(entries), sharedIndex,
+        index -> suspectIndex.accumulateAndGet(index, Math::min)));
     long nextIndex = entries.isEmpty() ? 0 : Math.min(entries.getLast().getIndex() + 1, queuedTail.getIndex());
     flushRouter.flush(() -> {
       verifyEntries(suspectIndex.get(), nextIndex);

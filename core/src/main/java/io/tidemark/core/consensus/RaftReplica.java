@@ -254,11 +254,11 @@ public final class RaftReplica {
     return log.isCached(target);
   }
 
-  /** Like {@link #readVisibleEntries}, but up to {@code committed} if this log holds that committed position. */
+  /** Like {@link #readVisibleEntries}, but up to a peer's {@code committed}, and only from that peer's history. */
   public void readCommittedEntries(ReadTarget target, LogPosition committed, int maxBytes,
       Consumer<List<Entry>> onRead) {
-    long maxIndex = Math.max(getWatermarks().getVisible().getIndex(), log.contains(committed) ? committed.index() : 0);
-    log.readEntries(target, maxIndex, maxBytes, onRead);
+    boolean isCurrent = canServeReads() && getLeaderId() != 0;
+    log.readEntries(target, log.findSharedIndex(committed, isCurrent), maxBytes, onRead);
   }
 
   /**

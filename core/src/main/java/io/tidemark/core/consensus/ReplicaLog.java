@@ -164,6 +164,23 @@ final class ReplicaLog {
         || (position.index() <= tail.getIndex() && terms.getTerm(position.index()) == position.term());
   }
 
+  /**
+   * Returns an index up to which this log is known to equal one that has {@code committed}, or 0. Committed entries
+   * need not match, because a restore may have discarded the history of either log.
+   *
+   * @param isCurrent whether this replica is active and has a leader
+   */
+  long findSharedIndex(LogPosition committed, boolean isCurrent) {
+    long index = Math.min(committed.index(), tail.getIndex());
+    if (index >= terms.getBaseIndex() && terms.getTerm(index) == committed.term()) {
+      return index;
+    }
+    boolean isSameHistory = committedPrefix.term() == committed.term()
+        || isCurrent && !RecoveryTerms.isOfLaterHistory(committed.term(), committedPrefix.term())
+            && !RecoveryTerms.isOfLaterHistory(committedPrefix.term(), committed.term());
+    return isSameHistory ? Math.min(committed.index(), committedPrefix.index()) : 0;
+  }
+
   void saveHardState(HardState newState) {
     hardState = newState;
     storage.saveHardState(newState);

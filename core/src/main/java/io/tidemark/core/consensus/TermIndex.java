@@ -29,6 +29,10 @@ final class TermIndex {
     termsByFirstIndex.tailMap(index, false).clear();
   }
 
+  long getBaseIndex() {
+    return termsByFirstIndex.firstKey();
+  }
+
   /** Returns the term of an entry between the base and the end of the log. */
   long getTerm(long index) {
     return Objects.requireNonNull(termsByFirstIndex.floorEntry(index)).getValue();

@@ -54,6 +54,11 @@ public record EntryHeader(EntryType type, boolean startsSegment, long index, lon
         buffer.getInt(start + 64), buffer.getLong(start + 48), buffer.getLong(start + 56), payloadBytes);
   }
 
+  /** Returns false if no header begins at {@code start}, without computing a checksum. */
+  public static boolean hasKnownVersion(ByteBuf buffer, int start) {
+    return buffer.getByte(start + 12) == FORMAT_VERSION;
+  }
+
   public int getFrameBytes() {
     return BYTES + payloadBytes;
   }

@@ -74,8 +74,8 @@ public sealed interface ReplicaRequest extends LogRequest {
    * Reads committed entries for a peer's repair. Answered with {@link Response.Done} and their frames as payload.
    * They begin after {@code fromIndex} if the replica has deleted that entry.
    *
-   * @param committed a position that the peer knows to be committed; a replica that holds it serves the entries up to
-   *        there, even if it does not know that itself
+   * @param committed a position that the peer knows to be committed; a replica serves the entries up to there that
+   *        it can tell to be of the same history, even if it does not know that they are committed
    */
   @WireTag(50)
   record FetchEntries(long logId, long fromIndex, LogPosition committed) implements ReplicaRequest {}

@@ -134,6 +134,7 @@ public final class RepairService implements ReplicaService {
     }
     repairing = true;
     LogRequest fetch = pendingFetches.iterator().next();
+    LogPosition committed = raft.getCommittedPrefix();
     NodeInfo peer = peers.get(Math.floorMod(failedFetchCount, peers.size()));
     BiConsumer<Response, ByteBuf> onResponse = (response, payload) -> {
       if (closed) {
@@ -141,7 +142,7 @@ public final class RepairService implements ReplicaService {
       }
       context.requestDeadlineCheck();
       try {
-        if (response instanceof Response.Done && !isObsolete(fetch) && writeRepair(fetch, payload)) {
+        if (response instanceof Response.Done && !isObsolete(fetch) && writeRepair(fetch, committed, payload)) {
           return;
         }
       } catch (MalformedDataException e) {
@@ -152,13 +153,15 @@ public final class RepairService implements ReplicaService {
     };
     if (fetch instanceof ReplicaRequest.FetchRaftSnapshot checkpoint) {
       new CheckpointFetch(context, peer, checkpoint.index(), FETCH_TIMEOUT, onResponse).fetchNextPart();
-    } else {
-      context.client().callNode(peer, fetch, List.of(), FETCH_TIMEOUT, onResponse::accept);
+    } else if (fetch instanceof ReplicaRequest.FetchEntries(long logId, long fromIndex, LogPosition _)) {
+      // The peer compares the histories at this position, and may not know the term of an older one.
+      context.client().callNode(peer, new ReplicaRequest.FetchEntries(logId, fromIndex, committed), List.of(),
+          FETCH_TIMEOUT, onResponse::accept);
     }
   }
 
-  /** Returns false if the payload is of no use. */
-  private boolean writeRepair(LogRequest fetch, ByteBuf payload) {
+  /** Returns false if the payload is of no use. The peer has verified its entries up to {@code committed}. */
+  private boolean writeRepair(LogRequest fetch, LogPosition committed, ByteBuf payload) {
     Runnable onDone = () -> {
       LOGGER.info("log {}: repaired {}", context.descriptor().name(), fetch);
       repairing = false;
@@ -166,7 +169,7 @@ public final class RepairService implements ReplicaService {
       startRepair();
     };
     if (fetch instanceof ReplicaRequest.FetchEntries(long _, long fromIndex, LogPosition _)) {
-      long maxIndex = getLastSealedIndex();
+      long maxIndex = Math.min(committed.index(), getLastSealedIndex());
       List<Entry> entries = Entry.readAll(payload).stream().filter(entry -> entry.getIndex() <= maxIndex).toList();
       // An entry that the peer has deleted is below the floor. Unless it has yet to be applied here, it matters only
       // because it hides the later ones, whose segment may be missing altogether.
@@ -180,7 +183,13 @@ public final class RepairService implements ReplicaService {
       nextScrubIndex = skipsEntry ? entries.getFirst().getIndex() : Math.min(nextScrubIndex, fromIndex);
       scrubRequested = true;
     } else {
-      context.store().repairCheckpoint(RaftSnapshot.CODEC.decode(payload), onDone);
+      RaftSnapshot checkpoint = RaftSnapshot.CODEC.decode(payload);
+      // A history that a restore has discarded can have a checkpoint at the same index, but has another term there.
+      if (raft.getSegments().getStarts().stream()
+          .noneMatch(start -> start.position().equals(checkpoint.tail().position()))) {
+        return false;
+      }
+      context.store().repairCheckpoint(checkpoint, onDone);
     }
     return true;
   }

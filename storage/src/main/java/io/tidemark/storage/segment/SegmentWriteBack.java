@@ -26,7 +26,9 @@ public record SegmentWriteBack(StorageContext context, LogDirectory directory) {
     Map<Segment, List<Entry>> entriesBySegment = new LinkedHashMap<>();
     for (Entry entry : entries) {
       Segment segment = directory.findSegment(entry.getIndex());
-      if (segment != null) {
+      // An outdated file of epochs can bring back truncated entries, which must not overwrite a later segment.
+      if (segment != null && entry.header().term() >= segment.getStart().position().term()
+          && entry.header().bytePosition() >= segment.getStart().bytePosition()) {
         entriesBySegment.computeIfAbsent(segment, _ -> new ArrayList<>()).add(entry);
       }
     }

@@ -59,6 +59,11 @@ public final class SharedEntryCursor implements Closeable {
     return new Entry(entry.header(), frame);
   }
 
+  /** Returns the run of the entry that {@link #seekEntry} has found. */
+  Extents getRun() {
+    return runs.get(runNumber);
+  }
+
   @Override
   public void close() throws IOException {
     frame.release();

@@ -27,7 +27,8 @@ public record SharedIndexFiles(StorageContext context) {
   private static final FileFormat<StoredIndex> FORMAT = new FileFormat<>("TMSX", StoredIndex.class, FormatVersion.V3);
   private static final String INDEX_SUFFIX = ".locations";
 
-  record StoredIndex(SharedSegment.Header header, List<StoredRun> runs) {}
+  /** With {@code isIncomplete}, the file is only a second copy of the header of a segment that was being written. */
+  record StoredIndex(SharedSegment.Header header, List<StoredRun> runs, boolean isIncomplete) {}
 
   /** {@code values} are those of {@link Extents}. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -53,7 +54,7 @@ public record SharedIndexFiles(StorageContext context) {
     List<SharedSegment> segments = new ArrayList<>();
     for (FoundSegment found : findSegments(paths)) {
       SharedSegment segment = found.segment();
-      if (found.index().isPresent()) {
+      if (found.index().filter(index -> !index.isIncomplete()).isPresent()) {
         found.index().get().runs().forEach(run -> addRun(segment, run, findIndex.apply(run.logId())));
       } else {
         scanSegment(segment, findIndex, true);
@@ -67,10 +68,19 @@ public record SharedIndexFiles(StorageContext context) {
   /** Stores all runs of a segment that takes no more records and has had no failed write. */
   void writeIndex(SharedSegment segment) throws IOException {
     List<StoredRun> runs = segment.runs.stream().map(run -> encodeRun(run.owner.getAllExtents(run))).toList();
+    writeFile(segment, new StoredIndex(segment.header, runs, false));
+  }
+
+  /** Stores the header of a new segment, so that damage to its first block does not invalidate every record. */
+  void writeHeaderCopy(SharedSegment segment) throws IOException {
+    writeFile(segment, new StoredIndex(segment.header, List.of(), true));
+  }
+
+  private void writeFile(SharedSegment segment, StoredIndex index) throws IOException {
     // The old file may have another link, or an unreadable block, which fails a write to part of it.
     deleteIndex(segment.path);
     try (FileHandle file = context.fileSystem().openFile(getIndexPath(segment.path), OpenOption.CREATE)) {
-      file.write(ByteBuffer.wrap(FORMAT.encode(new StoredIndex(segment.header, runs))), 0);
+      file.write(ByteBuffer.wrap(FORMAT.encode(index)), 0);
     } catch (DiskFullException _) {
       deleteIndex(segment.path);
     }

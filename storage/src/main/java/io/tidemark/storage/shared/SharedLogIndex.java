@@ -58,6 +58,21 @@ public final class SharedLogIndex {
     runs.removeIf(run -> run.getEndPosition() <= bytePosition && releaseFrom(run, 0));
   }
 
+  /**
+   * Forgets each record that has the byte position of one of the {@code committed} entries but another header, and the
+   * rest of its run. Such records were truncated, and an outdated file of epochs has made them valid again. Blocks.
+   */
+  public void releaseConflictingRecords(List<Entry> committed) throws IOException {
+    try (SharedEntryCursor cursor = openCursor()) {
+      for (Entry entry : committed) {
+        Entry stored = cursor.seekEntry(entry.header().bytePosition()) ? cursor.readEntry() : null;
+        if (stored != null && !stored.header().equals(entry.header())) {
+          releaseRunFrom(cursor.getRun(), entry.header().bytePosition());
+        }
+      }
+    }
+  }
+
   /** Returns the end of the last record that a restart with {@code epochs} could find, live or not, or 0. */
   public synchronized long findLoggedEndPosition(SharedEpochs epochs) {
     long position = 0;
@@ -186,6 +201,11 @@ public final class SharedLogIndex {
       runs.removeIf(run -> taken.get().containsRun(run) && releaseFrom(run, 0));
     }
     return taken;
+  }
+
+  private synchronized void releaseRunFrom(Extents extents, long bytePosition) {
+    runs.removeIf(run -> run.segment.equals(extents.segment()) && run.epoch == extents.epoch()
+        && run.firstPosition == extents.firstPosition() && releaseFrom(run, bytePosition));
   }
 
   private boolean releaseFrom(Run run, long bytePosition) {

@@ -68,6 +68,10 @@ final class SharedSegmentPool {
     return Optional.of(new SharedSegment(path, new SharedSegment.Header(nextSequence++, saltGenerator.nextLong())));
   }
 
+  void writeHeaderCopy(SharedSegment segment) throws IOException {
+    indexFiles.writeHeaderCopy(segment);
+  }
+
   /** A segment with a failed write gets no index, because a restart may find records that its runs lack. */
   void sealSegment(SharedSegment segment, boolean hasFailed) throws IOException {
     try {

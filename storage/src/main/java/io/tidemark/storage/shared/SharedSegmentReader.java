@@ -29,8 +29,7 @@ final class SharedSegmentReader implements Closeable {
   private static final Logger LOGGER = LoggerFactory.getLogger(SharedSegmentReader.class);
   /** Skipping a longer gap between two records is faster than reading it. */
   private static final int MAX_GAP_BYTES = 32 << 10;
-  /** Every start searches this far beyond the last record of the last segment. Quiet logs have far smaller entries. */
-  private static final int MAX_DAMAGED_BYTES = 256 << 10;
+  private static final int SEARCH_STEP_BYTES = 256 << 10;
 
   /** {@code entry} is valid until the next read. */
   record LoggedEntry(long logId, int epoch, Entry entry) {}
@@ -131,17 +130,21 @@ final class SharedSegmentReader implements Closeable {
     return decodeRecord(position);
   }
 
-  /**
-   * Returns the first position after {@code damagedPosition}, and within {@link #MAX_DAMAGED_BYTES}, at which the
-   * prefix of a record of this segment starts.
-   */
+  /** Returns the first position after {@code damagedPosition} at which a record of this segment starts. */
   OptionalInt findNextRecord(int damagedPosition) throws IOException {
-    int checkedBytes = SharedSegment.RECORD_PREFIX_BYTES + Integer.BYTES;
-    long endPosition = (long) damagedPosition + MAX_DAMAGED_BYTES + checkedBytes;
-    fillBuffer(damagedPosition, endPosition, endPosition);
-    return IntStream.rangeClosed(damagedPosition + 1, damagedPosition + MAX_DAMAGED_BYTES)
-        .takeWhile(position -> isBuffered(position, position + checkedBytes))
-        .filter(position -> hasValidPrefix((int) (position - bufferPosition))).findFirst();
+    int checkedBytes = SharedSegment.RECORD_PREFIX_BYTES + EntryHeader.BYTES;
+    long fileBytes = file == null ? 0 : file.getSize();
+    for (int position = damagedPosition + 1; position + checkedBytes <= fileBytes; position++) {
+      if (!isBuffered(position, position + checkedBytes)) {
+        fillBuffer(position, position + SEARCH_STEP_BYTES, 0);
+      }
+      int start = (int) (position - bufferPosition);
+      // Every start searches the rest of the last segment, where few positions pass the cheaper check.
+      if (EntryHeader.hasKnownVersion(buffer, start + SharedSegment.RECORD_PREFIX_BYTES) && hasValidPrefix(start)) {
+        return OptionalInt.of(position);
+      }
+    }
+    return OptionalInt.empty();
   }
 
   @Override

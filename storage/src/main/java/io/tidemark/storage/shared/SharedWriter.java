@@ -132,6 +132,7 @@ final class SharedWriter {
     SharedSegment segment = pool.allocateSegment()
         .orElseThrow(() -> new DiskFullException("the shared segments have reached their limit"));
     try {
+      pool.writeHeaderCopy(segment);
       appender = new SharedSegmentAppender(context, segment);
       return appender;
     } catch (IOException e) {

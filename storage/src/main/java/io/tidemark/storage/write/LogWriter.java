@@ -25,6 +25,7 @@ import io.tidemark.storage.segment.SegmentSpace;
 import io.tidemark.storage.segment.SegmentWriteBack;
 import io.tidemark.storage.segment.SparePool;
 import io.tidemark.storage.shared.SharedEpochs;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -138,10 +139,11 @@ public final class LogWriter implements Closeable {
         }
         case WriteOperation.Reserve(long endPosition, Runnable onReserved) -> reserveSpace(endPosition, onReserved);
         case WriteOperation.Trim _ -> trimLastSegment();
-        case WriteOperation.Repair(List<Entry> entries, LongConsumer onUnreadableBlock) -> {
+        case WriteOperation.Repair(List<Entry> entries, SharedLogIndex index, LongConsumer onUnreadableBlock) -> {
           // The appender's copy of its partial block may hold the damaged bytes.
           finishSegment();
           new SegmentRepair(context, directory, saltGenerator, onUnreadableBlock).rewriteEntries(entries, tail);
+          index.releaseConflictingRecords(entries);
         }
       }
     }

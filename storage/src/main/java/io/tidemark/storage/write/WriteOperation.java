@@ -8,6 +8,7 @@ import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.storage.fs.DiskFullException;
 import io.tidemark.storage.segment.LogDirectory;
 import io.tidemark.storage.shared.SharedEpochs;
+import io.tidemark.storage.shared.SharedLogIndex;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -46,7 +47,7 @@ public sealed interface WriteOperation {
   /** Frees the unused space of the last segment. */
   record Trim() implements WriteOperation {}
 
-  record Repair(List<Entry> entries, LongConsumer onUnreadableBlock) implements WriteOperation {}
+  record Repair(List<Entry> entries, SharedLogIndex index, LongConsumer onUnreadable) implements WriteOperation {}
 
   record Flush(Runnable onDurable) implements WriteOperation {}
 
@@ -55,7 +56,7 @@ public sealed interface WriteOperation {
       entry.release();
     } else if (this instanceof WriteBack writeBack) {
       writeBack.frames().forEach(ByteBuf::release);
-    } else if (this instanceof Repair(List<Entry> entries, LongConsumer _)) {
+    } else if (this instanceof Repair(List<Entry> entries, SharedLogIndex _, LongConsumer _)) {
       entries.forEach(Entry::release);
     }
   }

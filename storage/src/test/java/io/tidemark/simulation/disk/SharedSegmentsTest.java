@@ -235,6 +235,31 @@ class SharedSegmentsTest {
   }
 
   @Test
+  void keepsEntriesAfterLargeDamagedRangeOfAnotherLog() throws IOException {
+    StorageFixture other = StorageFixture.createWithSharedFlush(1);
+    ReplicaStore ownStore = other.store;
+    other.store = other.openOtherReplica(new LogDescriptor(8, "payments", List.of(1), LogSettings.DEFAULTS, 1 << 30));
+    other.appendSegments(LogTail.START, 1, 2, 300 << 10);
+    other.store = ownStore;
+    List<Entry> entries = other.appendSegments(LogTail.START, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+    assertThat(other.listFiles(".shared")).hasSize(1);
+    other.disk.flipBit(other.listFiles(".shared").getFirst(), 130);
+
+    assertThat(other.restartProcess().tail().getIndex()).isEqualTo(ENTRY_COUNT);
+    assertThat(other.readRange(1, ENTRY_COUNT)).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
+  void restoresDamagedHeaderOfTheOpenSegment() throws IOException {
+    List<Entry> entries = fixture.appendSegments(LogTail.START, 1, ENTRY_COUNT, PAYLOAD_BYTES);
+    fixture.disk.killProcess();
+    fixture.disk.flipBit(fixture.listFiles(".shared").getFirst(), 20);
+
+    assertThat(fixture.restartProcess().tail().getIndex()).isEqualTo(ENTRY_COUNT);
+    assertThat(fixture.readRange(1, ENTRY_COUNT)).isEqualTo(describeEntries(entries));
+  }
+
+  @Test
   void restoresDamagedHeaderFromTheIndexFile() throws IOException {
     List<Entry> entries = fixture.appendSegments(LogTail.START, 2, 12, PAYLOAD_BYTES);
     fixture.disk.killProcess();

@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class TruncatedFramesTest {
   private static final int COMMITTED_COUNT = 6;
 
-  private final StorageFixture fixture = new StorageFixture(1);
+  private StorageFixture fixture = new StorageFixture(1);
   private final List<Entry> entries = new ArrayList<>();
 
   TruncatedFramesTest() throws IOException {}
@@ -35,19 +35,51 @@ class TruncatedFramesTest {
   void servesNoTruncatedEntryAndRepairsItsSegment(int payloadBytes, int truncatedSegmentStart) throws IOException {
     appendEntries(COMMITTED_COUNT, 1, payloadBytes, 0);
     appendEntries(truncatedSegmentStart == 0 ? 3 : 6, 1, payloadBytes, truncatedSegmentStart);
-    Map<Path, ByteBuffer> backup = copySegments();
+    assertRepairAfterStaleFilesReturn(".segment", payloadBytes + 50);
+  }
+
+  /** An outdated {@code shared-epochs} file makes the truncated records of the shared segments valid again. */
+  @ParameterizedTest
+  @CsvSource({"3, 1000, 1000", "3, 1000, 100", "12, 100, 1000", "12, 5000, 100"})
+  void servesNoTruncatedSharedEntryAndRepairsIt(int truncatedCount, int truncatedBytes, int payloadBytes)
+      throws IOException {
+    fixture = StorageFixture.createWithSharedFlush(1);
+    appendEntries(COMMITTED_COUNT, 1, truncatedBytes, 0);
+    appendEntries(truncatedCount, 1, truncatedBytes, 1000);
+    assertRepairAfterStaleFilesReturn("shared-epochs", payloadBytes);
+
+    fixture.store.markIdle();
+    fixture.runAllTasks();
+    assertThat(fixture.failures).isEmpty();
+    repairAllEntries();
+  }
+
+  private void assertRepairAfterStaleFilesReturn(String suffix, int payloadBytes) throws IOException {
+    Map<Path, ByteBuffer> backup = copyFiles(suffix);
     entries.subList(COMMITTED_COUNT, entries.size()).clear();
     fixture.store.truncateAfter(getTail());
-    appendEntries(35 - COMMITTED_COUNT, 2, payloadBytes + 50, 0);
+    appendEntries(35 - COMMITTED_COUNT, 2, payloadBytes, 0);
     entries.stream().filter(entry -> entry.header().startsSegment()).forEach(entry -> fixture.store
         .saveCheckpoint(CapturedRaftSnapshot.of(createCheckpoint(entry.header().getTailBefore()))));
     fixture.runAllTasks();
 
     overwriteFiles(backup);
-    fixture.restartProcess();
+    LogTail tail = fixture.restartProcess().tail();
+    // A leader sends the entries that recovery has cut.
+    entries.subList((int) tail.getIndex(), entries.size()).forEach(fixture.store::appendEntry);
+    fixture.awaitCompletion(fixture.store::flush);
 
+    assertThat(fixture.readRange(1, entries.size())).as("the readable entries").isNotEqualTo(describeEntries(entries));
+    repairAllEntries();
+    fixture.restartHost();
+    if (fixture.sharesFlushes()) {
+      repairAllEntries();
+    }
+    assertThat(fixture.readRange(1, entries.size())).isEqualTo(describeEntries(entries));
+  }
+
+  private void repairAllEntries() {
     List<String> expected = describeEntries(entries);
-    assertThat(fixture.readRange(1, entries.size())).as("the readable entries").isNotEqualTo(expected);
     for (int repairCount = 0; !fixture.readRange(1, entries.size()).equals(expected); repairCount++) {
       assertThat(repairCount).isLessThan(entries.size());
       for (int index = 1; index <= entries.size(); index++) {
@@ -57,8 +89,6 @@ class TruncatedFramesTest {
       fixture.damagedEntries.clear();
       fixture.awaitCompletion(onDone -> fixture.store.repairEntries(List.of(damaged), onDone));
     }
-    fixture.restartHost();
-    assertThat(fixture.readRange(1, entries.size())).isEqualTo(expected);
   }
 
   @Test
@@ -66,7 +96,7 @@ class TruncatedFramesTest {
     appendEntries(COMMITTED_COUNT, 1, 100, 0);
     List<Path> committedFiles = fixture.listFiles(".segment");
     appendEntries(3, 1, 100, COMMITTED_COUNT + 1);
-    Map<Path, ByteBuffer> backup = copySegments();
+    Map<Path, ByteBuffer> backup = copyFiles(".segment");
     committedFiles.forEach(backup::remove);
     entries.subList(COMMITTED_COUNT, entries.size()).clear();
     fixture.store.truncateAfter(getTail());
@@ -83,6 +113,9 @@ class TruncatedFramesTest {
       boolean startsSegment = entries.size() == extraSegmentStart || extraSegmentStart == 0 && entries.size() % 10 == 0;
       entries.add(StorageFixture.createEntry(getTail(), term, startsSegment, payloadBytes));
       fixture.store.appendEntry(entries.getLast());
+      if (fixture.sharesFlushes()) {
+        fixture.awaitCompletion(fixture.store::flush);
+      }
     }
     fixture.awaitCompletion(fixture.store::flush);
   }
@@ -91,9 +124,9 @@ class TruncatedFramesTest {
     return entries.isEmpty() ? LogTail.START : entries.getLast().header().getTailAfter();
   }
 
-  private Map<Path, ByteBuffer> copySegments() {
+  private Map<Path, ByteBuffer> copyFiles(String suffix) {
     Map<Path, ByteBuffer> contents = new TreeMap<>();
-    for (Path file : fixture.listFiles(".segment")) {
+    for (Path file : fixture.listFiles(suffix)) {
       ByteBuffer stored = fixture.disk.readDurable(file).orElseThrow();
       contents.put(file, ByteBuffer.allocate(stored.remaining()).put(stored).flip());
     }
