@@ -4,13 +4,19 @@
 
 **How it showed.** With one member inside a batch of 12 s, a transfer of the metadata log left a key on its oldest record, and Streams lost nine updates. A rewind of another partition did the same.
 
-**Cause.** Membership is not replicated. The new coordinator, or a group that was reset, started a generation as soon as the first member had joined.
+**Cause.** Membership was not replicated. The new coordinator, or a group that was reset, started a generation as soon as the first member had joined.
 
-**Fix.** `Predecessors` makes the generation wait for the former members. A reset knows them. A new coordinator learns their number from the low bits of the generation in any heartbeat, and each one from its own requests. A member that was told to join again counts until it does, closes its connection, or exceeds the rebalance timeout.
+**Fix.** The catalog stores the members (`KafkaMembership`, format 4). A coordinator first appends a record that fences its predecessor's changes, then loads the members as `Predecessors`, for
+which the next generation waits. A client learns its member id, or that the id is unknown, only once that is stored. One that has lost its id is recognized by its user, host and client id. A static
+member's successor replaces it at once, and the stored instance id keeps the replaced one fenced.
 
-**Failed attempt.** The first fix answered the heartbeats of a former coordinator's member with error 25. kafka-clients then sends no more, so a second change of coordinator lost it. They
-now get error 27. A member that a reset or a refused commit has notified is still lost by a further change.
+**Failed attempt.** Rebuilding the membership from the members' requests, with their count in the low bits of the generation and a discovery time of 6 s. It missed a member that had been told to
+join, and slow members of groups of over 15.
 
-**Cost.** After a change of coordinator, a group waits for a session timeout if one of its members died too, and for up to 6 s if none reports its size. In that last case, a member that needs longer to find the coordinator is missed. So is one that loses its connection within a batch, after it was told to join.
+**Cost.** One record in the metadata log per rebalance, on which joins wait. After a change of coordinator a group waits for the session timeout of a member that died too, as on Kafka, or for the
+rebalance timeout of one that died after it was told to join. Until the cluster has format 4, nothing is stored and nothing waits.
 
-**Test.** `ReplacedGroupTest`.
+**Limit.** A client that was told to join sends nothing until its batch ends, so it counts as stopped once it closes its connection, or once a new client with its user, host and client id joins the next
+coordinator. Kafka does not wait for such a client at all.
+
+**Test.** `ReplacedGroupTest`, `KafkaMembershipTest`.

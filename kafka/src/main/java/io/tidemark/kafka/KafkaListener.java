@@ -27,7 +27,7 @@ public record KafkaListener(Cluster cluster, Refusals refusals, ProducerIds prod
     Cluster cluster = new Cluster(config, node);
     Refusals refusals = new Refusals(node.getSampler());
     var listener = new KafkaListener(cluster, refusals, new ProducerIds(config.nodeId(), InstantSource.system()),
-        new GroupCoordinator(cluster, refusals));
+        new GroupCoordinator(cluster, node.getMetadataLog(), refusals));
     var context = new ListenerContext(cluster.getSecurity(), cluster.getResources(), cluster.getAllocator(),
         (socket, identity, software) -> new RequestDispatcher(listener, new Caller(cluster, socket, identity, software),
             software));

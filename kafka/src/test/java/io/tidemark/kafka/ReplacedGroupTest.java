@@ -1,5 +1,6 @@
 package io.tidemark.kafka;
 
+import static io.tidemark.kafka.Requests.createHeartbeat;
 import static io.tidemark.kafka.Requests.createJoin;
 import static io.tidemark.kafka.Requests.joinGroup;
 import static io.tidemark.kafka.Requests.sendHeartbeat;
@@ -12,7 +13,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -74,6 +78,80 @@ class ReplacedGroupTest {
     assertThat(joinGroup(fast, GROUP, log).members()).hasSize(1);
   }
 
+  /** Neither member sends a heartbeat after error 25, and neither has a member id with which to join. */
+  @Test
+  void waitsForAMemberThatThePreviousCoordinatorHasToldToJoin() throws IOException {
+    cluster.getAdmin().rewindConsumer(log, GROUP, 0);
+    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
+    assertThat(sendHeartbeat(fast, GROUP, fastMember)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    restartNode();
+
+    fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
+    waitForSessionTimeout();
+    assertThat(describeGroup().groupState()).isEqualTo("PreparingRebalance");
+    slow.send(createJoin(GROUP, "", log));
+    assertThat(fast.<JoinGroupResponseData>receive().members()).hasSize(2);
+  }
+
+  @Test
+  void waitsForAMemberThatHasNotFoundTheNextCoordinator() throws IOException {
+    restartNode();
+    assertThat(fast.<JoinGroupResponseData>call(createJoin(GROUP, fastMember.memberId(), log)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+
+    fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
+    waitForSessionTimeout();
+    assertThat(describeGroup().groupState()).isEqualTo("PreparingRebalance");
+    leaveGroup(slow, slowMember);
+    assertThat(fast.<JoinGroupResponseData>receive().members()).hasSize(1);
+  }
+
+  @Test
+  void doesNotWaitForMembersThatHaveLeftAndRaisesTheGeneration() throws IOException {
+    leaveGroup(fast, fastMember);
+    leaveGroup(slow, slowMember);
+    restartNode();
+
+    assertThat(joinGroup(fast, GROUP, log).generationId()).isGreaterThan(slowMember.generationId());
+  }
+
+  @Test
+  void waitsForASilentMemberOnlyForItsSessionTimeout() throws IOException {
+    fast.call(createJoin("other", "", log).setSessionTimeoutMs(1_000));
+    restartNode();
+
+    assertThat(joinGroup(fast, "other", log).members()).hasSize(1);
+  }
+
+  @Test
+  void replacesAStaticMemberOfThePreviousCoordinatorAndKeepsItFenced() throws IOException {
+    JoinGroupRequestData join = createJoin("static", "", log).setGroupInstanceId("instance-1");
+    JoinGroupResponseData replaced = slow.call(join);
+    restartNode();
+    JoinGroupResponseData successor = fast.call(join);
+    assertThat(successor.members()).hasSize(1);
+    restartNode();
+
+    assertThat(slow.<HeartbeatResponseData>call(createHeartbeat("static", replaced).setGroupInstanceId("instance-1"))
+        .errorCode()).isEqualTo(Errors.FENCED_INSTANCE_ID.code());
+    assertThat(slow.<JoinGroupResponseData>call(join.duplicate().setMemberId(replaced.memberId())).errorCode())
+        .isEqualTo(Errors.FENCED_INSTANCE_ID.code());
+    assertThat(sendHeartbeat(fast, "static", successor)).isEqualTo(Errors.REBALANCE_IN_PROGRESS);
+  }
+
+  /** Returns once the coordinator has expired a member of another group, whose session timeout is 1 s. */
+  private void waitForSessionTimeout() throws IOException {
+    repeatUntil(this::describeGroup, group -> !group.members().isEmpty());
+    try (WireClient probe = cluster.connectTo(1)) {
+      probe.call(createJoin("probe", "", log).setSessionTimeoutMs(1_000));
+      assertThat(joinGroup(probe, "probe", log).members()).hasSize(1);
+    }
+  }
+
+  private static void leaveGroup(WireClient client, JoinGroupResponseData member) {
+    client.call(new LeaveGroupRequestData().setGroupId(GROUP).setMemberId(member.memberId()), 1);
+  }
+
   private void checkThatTheJoinWaits(Errors heartbeatError) {
     fast.send(createJoin(GROUP, "", log));
     assertThat(repeatUntil(this::describeGroup, group -> !group.members().isEmpty()).groupState())
@@ -93,9 +171,9 @@ class ReplacedGroupTest {
   }
 
   private void restartNode() throws IOException {
+    cluster.stopNode(1);
     fast.close();
     slow.close();
-    cluster.stopNode(1);
     cluster.startNode(1);
     cluster.appendRecords(log, 1);
     connectClients();

@@ -9,6 +9,7 @@ import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.metadata.ClusterFounding;
+import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.HistoryRecorder;
 import io.tidemark.server.replica.LogReplica;
@@ -113,6 +114,11 @@ public final class Node {
   /** Returns how much of the metadata log this node's catalog covers. Callable from any thread. */
   public long getCatalogOffset() {
     return metadata.getCatalogOffset();
+  }
+
+  /** Use it only on the event loop of {@link #getClient}. */
+  public MetadataLog getMetadataLog() {
+    return metadata.getMetadataLog();
   }
 
   public NodeSecurity getSecurity() {

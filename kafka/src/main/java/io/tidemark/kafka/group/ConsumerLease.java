@@ -42,7 +42,6 @@ final class ConsumerLease {
   /** For members, the offset of their last commit; for a non-member, the checkpoint that it has found; or -1. */
   private long knownOffset = -1;
   private boolean hasRewound;
-  private boolean hasReplacedHolder;
   /** False once the consumer was found to have no pending rewind or restore. Another one would end this lease. */
   private boolean mayBeSuspended = true;
   private boolean mayHaveNewEpoch;
@@ -88,11 +87,6 @@ final class ConsumerLease {
 
   long getKnownOffset() {
     return knownOffset;
-  }
-
-  /** Returns whether another instance or coordinator may have held the consumer before this lease. */
-  boolean hasReplacedHolder() {
-    return hasReplacedHolder;
   }
 
   /** Returns whether a member has committed an offset below the previous one. */
@@ -224,7 +218,6 @@ final class ConsumerLease {
             "consumer '" + name + "' of log '" + location.name() + "' was registered after the members started at 0"));
       }
       if (start.consumer().isPresent()) {
-        hasReplacedHolder = start.needsRecordedRead();
         return takeRegisteredEpoch(caller, start.consumer().get());
       }
       if (start.isCut()) {

@@ -2,6 +2,7 @@ package io.tidemark.kafka.group;
 
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.server.catalog.KafkaMember;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -18,14 +19,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The membership of one group under Kafka's classic rebalance protocol. It is not replicated: after a failover the
+ * The membership of one group under Kafka's classic rebalance protocol. After a change of coordinator, the stored
  * members are {@link Predecessors}, which join again and resume at the checkpoint. Used on the coordinator's loop.
  */
 final class Group {
   private static final int MAX_MEMBER_COUNT = 1024;
-  /** Those of kafka-clients, for a group without members. */
-  private static final int DEFAULT_SESSION_TIMEOUT_MILLIS = 45_000;
-  private static final int DEFAULT_REBALANCE_TIMEOUT_MILLIS = 300_000;
   /** The id with which a client repeats a first JoinGroup that was answered with MEMBER_ID_REQUIRED. */
   static final String PROVISIONAL_MEMBER_ID = "provisional";
 
@@ -52,13 +50,14 @@ final class Group {
 
   /** By log id. */
   final LeaseTable leases = new LeaseTable();
-  final Predecessors predecessors = new Predecessors();
   /** The JoinGroup requests that wait for their leases; they keep an empty group alive. */
   final List<Subscriber> openJoins = new ArrayList<>();
   /** Tells a JoinGroup request whether the leases for which it waited were dropped meanwhile. */
   int resetCount;
   private final EventLoop eventLoop;
   private final LostMembers lostMembers;
+  private final Predecessors predecessors;
+  private final Generations generations;
   /** The oldest member leads. */
   private final LinkedHashMap<String, Member> members = new LinkedHashMap<>();
   private State state = State.EMPTY;
@@ -67,7 +66,9 @@ final class Group {
   private long phaseStartNanos;
   private WithheldPartitions withheld = WithheldPartitions.NONE;
 
-  Group(EventLoop eventLoop, LostMembers lostMembers) {
+  Group(EventLoop eventLoop, LostMembers lostMembers, Predecessors predecessors, Generations generations) {
+    this.predecessors = predecessors;
+    this.generations = generations;
     this.lostMembers = lostMembers;
     this.eventLoop = eventLoop;
   }
@@ -77,7 +78,7 @@ final class Group {
   }
 
   boolean isUnused() {
-    return members.isEmpty() && openJoins.isEmpty() && predecessors.isEmpty();
+    return members.isEmpty() && openJoins.isEmpty();
   }
 
   boolean hasMember(String memberId) {
@@ -86,6 +87,10 @@ final class Group {
 
   Member getMember(String memberId) {
     return Objects.requireNonNull(members.get(memberId));
+  }
+
+  Stream<KafkaMember> streamStoredMembers() {
+    return members.values().stream().map(Member::toStored);
   }
 
   Stream<Subscriber> listSubscribers() {
@@ -136,6 +141,7 @@ final class Group {
     Member member = members.get(request.memberId());
     if (member == null) {
       findInstance(request.instanceId()).ifPresent(replaced -> dropMember(replaced, KafkaError.FENCED_INSTANCE_ID));
+      predecessors.removeClient(caller, request.toMemberKey());
       member = new Member(request, caller);
       lostMembers.recordJoin(member);
       members.put(member.id, member);
@@ -199,11 +205,8 @@ final class Group {
   void resetGroup(KafkaError error) {
     leases.clear();
     resetCount++;
-    if (error == KafkaError.NOT_COORDINATOR) {
-      predecessors.clear();
-    } else {
-      members.values().forEach(member -> predecessors.addMember(member, eventLoop.getNanoTime()));
-    }
+    generation = 0;
+    members.values().forEach(predecessors::addMember);
     removeMembers(_ -> true, error);
   }
 
@@ -219,7 +222,7 @@ final class Group {
 
   private long getRebalanceTimeoutNanos() {
     return TimeUnit.MILLISECONDS.toNanos(members.values().stream()
-        .mapToInt(member -> member.request.rebalanceTimeoutMillis()).max().orElse(DEFAULT_REBALANCE_TIMEOUT_MILLIS));
+        .mapToInt(member -> member.request.rebalanceTimeoutMillis()).max().orElse(0));
   }
 
   void removeMembers(Predicate<Member> condition, KafkaError error) {
@@ -252,7 +255,7 @@ final class Group {
     return KafkaError.NONE;
   }
 
-  private KafkaError checkIdentity(String memberId, @Nullable String instanceId) {
+  KafkaError checkIdentity(String memberId, @Nullable String instanceId) {
     if (members.containsKey(memberId)) {
       return KafkaError.NONE;
     }
@@ -290,23 +293,21 @@ final class Group {
   }
 
   private void startGenerationIfReady() {
-    long sessionTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(members.values().stream()
-        .mapToInt(member -> member.request.sessionTimeoutMillis()).max().orElse(DEFAULT_SESSION_TIMEOUT_MILLIS));
-    if (!predecessors.delaysGeneration(eventLoop.getNanoTime(), sessionTimeoutNanos, getRebalanceTimeoutNanos())
-        && state == State.JOINING && members.values().stream().allMatch(Member::isJoining)) {
+    if (state == State.JOINING && members.values().stream().allMatch(Member::isJoining)
+        && members.values().stream().noneMatch(predecessors::delaysGeneration)) {
       startGeneration();
     }
   }
 
   private void startGeneration() {
     enterState(State.SYNCING);
-    generation = Generations.computeNext(Math.max(generation, predecessors.getFoundGeneration()), members.size(),
-        eventLoop.getTimeMillis());
+    generation = generations.allocateNext(generation);
     Member leader = members.firstEntry().getValue();
     protocol = findCommonProtocol(leader.request, members.values().stream().map(member -> member.request).toList())
         .orElseThrow();
     List<Member.Description> descriptions = describeMembers();
     for (Member member : members.values()) {
+      member.recordGeneration();
       member.assignment = Member.NO_BYTES;
       member.lastContactNanos = phaseStartNanos;
       member.completeJoin(new Member.Joined(KafkaError.NONE, generation, protocol, leader.id, member.id,

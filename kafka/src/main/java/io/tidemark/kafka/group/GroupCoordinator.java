@@ -13,6 +13,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.metrics.KafkaRefusal;
 import io.tidemark.server.security.Permission;
 import io.tidemark.transport.EventLoop;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -51,16 +53,19 @@ public final class GroupCoordinator {
   private final EventLoop eventLoop;
   private final GroupTable groups;
   private final LostMembers lostMembers;
-  private final Takeover takeover;
+  private final Predecessors predecessors;
+  private final MembershipStore store;
   private long retainedBytes;
 
-  public GroupCoordinator(Cluster cluster, Refusals refusals) {
+  public GroupCoordinator(Cluster cluster, MetadataLog metadataLog, Refusals refusals) {
     this.cluster = cluster;
     this.refusals = refusals;
     eventLoop = cluster.getEventLoop();
     lostMembers = new LostMembers(eventLoop::getNanoTime);
-    groups = new GroupTable(eventLoop, lostMembers);
-    takeover = new Takeover(cluster, groups, lostMembers);
+    predecessors = new Predecessors(cluster.getSecurity(), eventLoop::getNanoTime);
+    var generations = new Generations();
+    groups = new GroupTable(eventLoop, lostMembers, predecessors, generations);
+    store = new MembershipStore(cluster, metadataLog, groups, generations);
     eventLoop.execute(this::onTick);
   }
 
@@ -85,10 +90,19 @@ public final class GroupCoordinator {
       return CompletableFuture
           .completedFuture(Member.Joined.ofError(KafkaError.MEMBER_ID_REQUIRED, Group.PROVISIONAL_MEMBER_ID));
     }
+    return answerAfterStore(admitMember(caller, header, request, onError), _ -> true, onError);
+  }
+
+  private CompletableFuture<Member.Joined> admitMember(Caller caller, Request header, JoinRequest request,
+      Function<KafkaError, Member.Joined> onError) {
     var subscriber = new Group.Subscriber(caller, request.topics());
     return callGroup(subscriber, request.groupId(), request.memberId(), onError, group -> {
-      takeover.recordRequest(request.groupId(), group, caller, request.memberId(), -1);
-      group.predecessors.removeClient(request.memberId(), caller, eventLoop.getNanoTime());
+      if (!Group.isAssignedId(request.memberId())) {
+        predecessors.recordJoin(caller, request);
+      } else if (!group.hasMember(request.memberId())) {
+        return CompletableFuture.completedFuture(onError.apply(refuseFormerMember(group, caller,
+            request.toMemberKey(), false)));
+      }
       KafkaError error =
           reserveBytes(request.estimateBytes()) ? group.checkJoin(request) : KafkaError.GROUP_MAX_SIZE_REACHED;
       // Members that read no log may lack the rights that this request's leases will require of them.
@@ -115,9 +129,7 @@ public final class GroupCoordinator {
               return CompletableFuture.completedFuture(onError.apply(KafkaError.COORDINATOR_LOAD_IN_PROGRESS));
             }
             removeUnauthorizedMembers(request.groupId(), group);
-            takeover.prepareJoin(group, request);
-            // A reset may have removed this client while it waited for its leases.
-            group.predecessors.removeClient(request.memberId(), caller, eventLoop.getNanoTime());
+            lostMembers.recordTerm(cluster.getMetadataTerm());
             CompletableFuture<Member.Joined> joined = group.joinMember(request, caller);
             group.dropUnsubscribedLeases();
             return joined;
@@ -127,18 +139,17 @@ public final class GroupCoordinator {
 
   CompletableFuture<Member.Synced> syncGroup(Caller caller, MemberKey key, Map<String, byte[]> assignments) {
     Function<KafkaError, Member.Synced> onError = error -> new Member.Synced(error, Member.NO_BYTES);
-    return callMember(caller, key, onError,
+    return answerAfterStore(callMember(caller, key, false, onError,
         group -> reserveBytes(assignments.values().stream().mapToLong(bytes -> bytes.length).sum())
             ? group.syncMember(key, assignments)
-            : CompletableFuture.completedFuture(onError.apply(KafkaError.GROUP_MAX_SIZE_REACHED)));
+            : CompletableFuture.completedFuture(onError.apply(KafkaError.GROUP_MAX_SIZE_REACHED))),
+        synced -> synced.error() == KafkaError.UNKNOWN_MEMBER_ID, onError);
   }
 
   /** Also starts a check of the group's consumers, whose result a later heartbeat reports. */
   CompletableFuture<KafkaError> recordHeartbeat(Caller caller, MemberKey key) {
-    var client = new Group.Subscriber(caller, List.of());
-    return callGroup(client, key.groupId(), key.memberId(), Function.identity(), group -> {
-      KafkaError error =
-          takeover.recordHeartbeat(group, caller, key) ? KafkaError.REBALANCE_IN_PROGRESS : group.recordHeartbeat(key);
+    return storeNotification(callMember(caller, key, true, Function.identity(), group -> {
+      KafkaError error = group.recordHeartbeat(key);
       for (ConsumerLease lease : group.leases.selectForVerification()) {
         if (error == KafkaError.NONE && !lease.isBusy()) {
           lease.verifyEpoch(caller).thenAcceptAsync(response -> {
@@ -148,22 +159,25 @@ public final class GroupCoordinator {
         }
       }
       return CompletableFuture.completedFuture(error);
-    });
+    }));
   }
 
   CompletableFuture<KafkaError> leaveGroup(Caller caller, MemberKey key) {
-    return callMember(caller, key, Function.identity(), group -> {
+    var client = new Group.Subscriber(caller, List.of());
+    return answerAfterStore(callGroup(client, key.groupId(), key.memberId(), Function.identity(), group -> {
       KafkaError error = group.removeMember(key.memberId(), key.instanceId());
-      group.predecessors.removeClient(key.memberId(), caller, eventLoop.getNanoTime());
+      // A replaced static member must not remove its successor.
+      predecessors.removeClient(caller,
+          key.memberId().isEmpty() ? key : new MemberKey(key.groupId(), -1, key.memberId(), null));
       lostMembers.recordLeave(key.groupId(), caller);
       return CompletableFuture.completedFuture(error);
-    });
+    }), _ -> true, Function.identity());
   }
 
   CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key,
       Partition<CommittedOffset> offset,
       ObservedEpochs observedEpochs, LateCommitGuard guard) {
-    return attemptCommit(caller, header, key, offset, observedEpochs, guard, false);
+    return storeNotification(attemptCommit(caller, header, key, offset, observedEpochs, guard, false));
   }
 
   private CompletableFuture<KafkaError> attemptCommit(Caller caller, Request header, MemberKey key,
@@ -205,8 +219,8 @@ public final class GroupCoordinator {
                     : CompletableFuture.completedFuture(finishCommit.apply(response)));
           }
           resetIfRecreated(group, location);
-          takeover.recordRequest(key.groupId(), group, caller, key.memberId(), key.generation());
-          KafkaError error = group.checkCommit(key);
+          KafkaError error =
+              group.hasMember(key.memberId()) ? group.checkCommit(key) : refuseFormerMember(group, caller, key, false);
           if (error != KafkaError.NONE) {
             return CompletableFuture.completedFuture(error);
           }
@@ -228,11 +242,7 @@ public final class GroupCoordinator {
               // Automatic commits hide the error, but clients report the refusal of the join that follows.
               group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
             }
-            if (!resetIfFenced(group, lease, response)) {
-              return result;
-            }
-            group.predecessors.recordNotification(key.memberId(), caller, eventLoop.getNanoTime());
-            return KafkaError.UNKNOWN_MEMBER_ID;
+            return resetIfFenced(group, lease, response) ? refuseFormerMember(group, caller, key, false) : result;
           }, eventLoop);
         }));
   }
@@ -241,7 +251,7 @@ public final class GroupCoordinator {
     Function<KafkaError, Group.Description> onError = error -> Group.Description.withoutMembers(error, "");
     return runAsCoordinator(groupId, onError,
         () -> CompletableFuture.completedFuture(groups.listGroups(groupId).isEmpty()
-            ? new Group(eventLoop, lostMembers).describe()
+            ? groups.createGroup().describe()
             : groups.listGroups(groupId).stream().filter(group -> maySee(caller, groupId, group)).findFirst()
                 .map(Group::describe).orElseGet(() -> onError.apply(KafkaError.GROUP_AUTHORIZATION_FAILED))));
   }
@@ -258,12 +268,31 @@ public final class GroupCoordinator {
     }, eventLoop);
   }
 
-  private <T> CompletableFuture<T> callMember(Caller caller, MemberKey key, Function<KafkaError, T> onError,
-      Function<Group, CompletableFuture<T>> operation) {
-    return callGroup(new Group.Subscriber(caller, List.of()), key.groupId(), key.memberId(), onError, group -> {
-      takeover.recordRequest(key.groupId(), group, caller, key.memberId(), key.generation());
-      return operation.apply(group);
-    });
+  private <T> CompletableFuture<T> callMember(Caller caller, MemberKey key, boolean isHeartbeat,
+      Function<KafkaError, T> onError, Function<Group, CompletableFuture<T>> operation) {
+    return callGroup(new Group.Subscriber(caller, List.of()), key.groupId(), key.memberId(), onError,
+        group -> group.hasMember(key.memberId()) ? operation.apply(group)
+            : CompletableFuture.completedFuture(onError.apply(refuseFormerMember(group, caller, key, isHeartbeat))));
+  }
+
+  private KafkaError refuseFormerMember(Group group, Caller caller, MemberKey key, boolean isHeartbeat) {
+    KafkaError error = predecessors.recordRequest(caller, key, isHeartbeat);
+    return group.checkIdentity(key.memberId(), key.instanceId()) == KafkaError.FENCED_INSTANCE_ID
+        ? KafkaError.FENCED_INSTANCE_ID
+        : error;
+  }
+
+  /** A client forgets its member id on this error, so the next coordinator must not expect its heartbeats. */
+  private CompletableFuture<KafkaError> storeNotification(CompletableFuture<KafkaError> answer) {
+    return answerAfterStore(answer, KafkaError.UNKNOWN_MEMBER_ID::equals, Function.identity());
+  }
+
+  /** Delays an answer that meets {@code condition} until the next coordinator would know the members' state. */
+  private <T> CompletableFuture<T> answerAfterStore(CompletableFuture<T> answer, Predicate<T> condition,
+      Function<KafkaError, T> onError) {
+    return answer.thenCompose(result -> !condition.test(result) ? answer : answer
+        .thenComposeAsync(_ -> store.awaitStore(), eventLoop)
+        .thenApply(isStored -> isStored ? result : onError.apply(KafkaError.NOT_COORDINATOR)));
   }
 
   private <T> CompletableFuture<T> callGroup(Group.Subscriber client, String groupId, String memberId,
@@ -286,9 +315,9 @@ public final class GroupCoordinator {
       if (validateGroupId(groupId) != null) {
         return CompletableFuture.completedFuture(onError.apply(KafkaError.INVALID_GROUP_ID));
       }
-      return cluster.isCoordinator()
+      return store.awaitLoad().thenCompose(isLoaded -> isLoaded
           ? operation.get()
-          : CompletableFuture.completedFuture(onError.apply(KafkaError.NOT_COORDINATOR));
+          : CompletableFuture.completedFuture(onError.apply(KafkaError.NOT_COORDINATOR)));
     }, eventLoop);
   }
 
@@ -392,7 +421,6 @@ public final class GroupCoordinator {
   }
 
   private static void removeUnauthorizedMembers(String groupId, Group group) {
-    group.predecessors.removeClients(caller -> !mayBeMember(caller, groupId, group));
     group.removeMembers(member -> !mayBeMember(member.caller, groupId, group), KafkaError.GROUP_AUTHORIZATION_FAILED);
   }
 
@@ -440,21 +468,15 @@ public final class GroupCoordinator {
 
   private void onTick() {
     eventLoop.schedule(TICK_NANOS, this::onTick);
-    takeover.checkLeader();
-    if (groups.getGroupIds().isEmpty() && lostMembers.isEmpty() && retainedBytes == 0) {
-      return;
-    }
-    boolean isCoordinator = cluster.isCoordinator();
+    lostMembers.recordTerm(cluster.getMetadataTerm());
+    store.runNextStep();
+    predecessors.removeExpired();
     groups.getGroupIds().forEach(groupId -> groups.listGroups(groupId).forEach(group -> {
-      if (isCoordinator) {
-        removeUnauthorizedMembers(groupId, group);
-        group.expireMembers();
-      } else {
-        group.resetGroup(KafkaError.NOT_COORDINATOR);
-      }
+      removeUnauthorizedMembers(groupId, group);
+      group.expireMembers();
     }));
     groups.removeUnusedGroups();
-    if (isCoordinator) {
+    if (store.isLoaded()) {
       lostMembers.removeClosedConnections();
     } else {
       lostMembers.clear();

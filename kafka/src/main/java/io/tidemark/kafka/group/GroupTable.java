@@ -1,10 +1,13 @@
 package io.tidemark.kafka.group;
 
 import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.server.catalog.KafkaMember;
 import io.tidemark.server.security.Actors;
 import io.tidemark.server.security.Permission;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,14 +18,41 @@ import java.util.stream.Stream;
  * The groups in memory. Rights are granted per log, so users who read different logs under one group id, and lack the
  * rights on each other's logs, form separate groups. Used on the coordinator's loop.
  */
-final class GroupTable {
+final class GroupTable implements MembershipStore.Contents {
+  private static final long PREDECESSOR_BYTES = 1024;
+
   private final EventLoop eventLoop;
   private final LostMembers lostMembers;
+  private final Predecessors predecessors;
+  private final Generations generations;
   private final Map<String, List<Group>> groupsById = new HashMap<>();
 
-  GroupTable(EventLoop eventLoop, LostMembers lostMembers) {
+  GroupTable(EventLoop eventLoop, LostMembers lostMembers, Predecessors predecessors, Generations generations) {
+    this.predecessors = predecessors;
+    this.generations = generations;
     this.lostMembers = lostMembers;
     this.eventLoop = eventLoop;
+  }
+
+  @Override
+  public List<KafkaMember> listMembers() {
+    return Stream.concat(streamGroups().flatMap(Group::streamStoredMembers), predecessors.streamMembers()).toList();
+  }
+
+  @Override
+  public void restoreMembers(Collection<KafkaMember> members) {
+    members.forEach(predecessors::restoreMember);
+  }
+
+  @Override
+  public void discardMembers() {
+    streamGroups().toList().forEach(group -> group.resetGroup(KafkaError.NOT_COORDINATOR));
+    predecessors.clear();
+  }
+
+  /** Returns an empty group, which is not in the table. */
+  Group createGroup() {
+    return new Group(eventLoop, lostMembers, predecessors, generations);
   }
 
   Set<String> getGroupIds() {
@@ -44,7 +74,7 @@ final class GroupTable {
             .filter(group -> listReadTopics(groupId, group).anyMatch(Set.copyOf(client.topics())::contains))
             .findFirst())
         .or(() -> candidates.stream().filter(group -> sharesRights(groupId, group, client)).findFirst())
-        .orElseGet(() -> new Group(eventLoop, lostMembers));
+        .orElseGet(this::createGroup);
   }
 
   void addGroup(String groupId, Group group) {
@@ -60,7 +90,16 @@ final class GroupTable {
   }
 
   long estimateBytes() {
-    return groupsById.values().stream().flatMap(List::stream).mapToLong(Group::estimateBytes).sum();
+    return streamGroups().mapToLong(Group::estimateBytes).sum()
+        + PREDECESSOR_BYTES * predecessors.streamMembers().count();
+  }
+
+  private Stream<Group> streamGroups() {
+    return groupsById.values().stream().flatMap(List::stream);
+  }
+
+  static String getUserName(Caller caller) {
+    return Actors.getUserName(caller.getActor());
   }
 
   static boolean mayCheckpoint(Caller caller, String groupId, String logName) {
@@ -79,8 +118,8 @@ final class GroupTable {
    * {@code admin-users} has no grants, so either may allow it.
    */
   private static boolean sharesLog(String groupId, Caller first, Caller second) {
-    return first.hasPermission(new Permission.SharedCheckpoint(groupId, Actors.getUserName(second.getActor())))
-        || second.hasPermission(new Permission.SharedCheckpoint(groupId, Actors.getUserName(first.getActor())));
+    return first.hasPermission(new Permission.SharedCheckpoint(groupId, getUserName(second)))
+        || second.hasPermission(new Permission.SharedCheckpoint(groupId, getUserName(first)));
   }
 
   private static boolean sharesRights(String groupId, Group group, Group.Subscriber client) {

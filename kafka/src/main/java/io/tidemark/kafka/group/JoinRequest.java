@@ -54,6 +54,10 @@ record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeou
     }
   }
 
+  MemberKey toMemberKey() {
+    return new MemberKey(groupId, -1, memberId, instanceId);
+  }
+
   /** Estimates the memory that a member needs for this request. */
   long estimateBytes() {
     int textLength = clientId.length() + protocolType.length() + (instanceId == null ? 0 : instanceId.length());

@@ -48,23 +48,23 @@ final class LostMembers {
   private final LongSupplier nanoClock;
   private boolean hasEarlierCoordinator;
   private long takeoverNanos;
+  private long metadataTerm;
 
   LostMembers(LongSupplier nanoClock) {
     this.nanoClock = nanoClock;
   }
 
-  boolean isEmpty() {
-    return clientsByGroupId.isEmpty();
+  /** Notices a change of the metadata log's leader. */
+  void recordTerm(long term) {
+    if (term > Math.max(metadataTerm, 1)) {
+      metadataTerm = term;
+      recordTakeover(nanoClock.getAsLong());
+    }
   }
 
-  void recordTakeover(long nowNanos) {
+  private void recordTakeover(long nowNanos) {
     hasEarlierCoordinator = true;
     takeoverNanos = nowNanos;
-  }
-
-  /** Returns whether this coordinator has registered the group, or has had a member of it. */
-  boolean containsGroup(String groupId) {
-    return clientsByGroupId.containsKey(groupId);
   }
 
   /** Records that a group is being registered, so that no earlier coordinator has had members of it. */

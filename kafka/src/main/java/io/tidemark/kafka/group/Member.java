@@ -3,6 +3,8 @@ package io.tidemark.kafka.group;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.protocol.Tokens;
+import io.tidemark.server.catalog.KafkaMember;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,12 +49,27 @@ final class Member {
   Map<Long, Long> formerOffsetsByLogId = Map.of();
   /** The logs in which the member has committed less than before, which shows that it has started over. */
   private final Set<Long> rereadLogIds = new HashSet<>();
+  private KafkaMember stored;
   private @Nullable CompletableFuture<Joined> pendingJoin;
   private @Nullable CompletableFuture<Synced> pendingSync;
 
   Member(JoinRequest request, Caller caller) {
     this.request = request;
     this.caller = caller;
+    stored = createStored(id, request, caller, KafkaMember.State.JOINING);
+  }
+
+  static String hashInstanceId(@Nullable String instanceId) {
+    return instanceId == null ? "" : Tokens.computeHash(instanceId);
+  }
+
+  KafkaMember toStored() {
+    return stored;
+  }
+
+  /** Records that the client is about to learn its member id. */
+  void recordGeneration() {
+    stored = createStored(id, request, caller, KafkaMember.State.ACTIVE);
   }
 
   /**
@@ -128,5 +145,11 @@ final class Member {
   Description describe(String protocol) {
     return new Description(id, request.instanceId(), request.clientId(),
         request.protocols().getOrDefault(protocol, NO_BYTES), assignment);
+  }
+
+  private static KafkaMember createStored(String id, JoinRequest request, Caller caller, KafkaMember.State state) {
+    return new KafkaMember(request.groupId(), id, GroupTable.getUserName(caller),
+        caller.computeClientHash(request.clientId()), hashInstanceId(request.instanceId()),
+        request.sessionTimeoutMillis(), request.rebalanceTimeoutMillis(), state);
   }
 }

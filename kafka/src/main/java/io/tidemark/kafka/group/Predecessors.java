@@ -1,130 +1,178 @@
 package io.tidemark.kafka.group;
 
 import io.tidemark.kafka.access.Caller;
-import java.time.Duration;
+import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.server.catalog.KafkaMember;
+import io.tidemark.server.security.NodeSecurity;
+import io.tidemark.server.security.Permission;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The former members of a group that may still process records: those that a reset has removed, and those of an earlier
- * coordinator. The next generation waits for them as for members, or two clients would work on one partition. Used on
- * the coordinator's loop.
+ * The former members of all groups that may still process records: those that a reset has removed, and those of an
+ * earlier coordinator. The next generation waits for them as for members, or two clients would work on one partition.
+ * Used on the coordinator's loop.
  */
 final class Predecessors {
-  /** Twice the default heartbeat interval of the clients. */
-  private static final long MAX_DISCOVERY_NANOS = Duration.ofSeconds(6).toNanos();
-  /** The time within which a client that was told to join without its id does so. */
-  private static final long REJOIN_NANOS = Duration.ofSeconds(10).toNanos();
-  private static final int MAX_COUNT = 1024;
+  /** Bounds the wait for a client that shows by neither a heartbeat nor a connection that it runs. */
+  private static final int MAX_SILENCE_MILLIS = 1_800_000;
 
-  /** A client that is notified of its removal sends no more heartbeats, so its connection shows whether it runs. */
-  private record Predecessor(Caller caller, boolean isNotified, long startNanos, long lastContactNanos) {}
+  private static final class Predecessor {
+    final long startNanos;
+    /** Whether it is a member of an earlier coordinator. */
+    final boolean isRestored;
+    KafkaMember member;
+    long lastContactNanos;
+    /** Null until a member of an earlier coordinator contacts this one. */
+    @Nullable
+    Caller caller;
 
-  private final Map<String, Predecessor> predecessorsById = new HashMap<>();
-  /** The members of earlier coordinators that have contacted this one. */
-  private final Set<String> foundIds = new HashSet<>();
-  private int foundGeneration;
-  private long lastContactNanos;
-  private boolean isDiscovering;
-  private long sessionDeadlineNanos;
-  private long discoveryDeadlineNanos;
+    Predecessor(KafkaMember member, @Nullable Caller caller, long startNanos, long lastContactNanos) {
+      this.member = member;
+      this.caller = caller;
+      this.startNanos = startNanos;
+      this.lastContactNanos = lastContactNanos;
+      isRestored = caller == null;
+    }
 
-  boolean isEmpty() {
-    return predecessorsById.isEmpty() && foundIds.isEmpty();
+    void recordContact(Caller sender, KafkaMember.State state, long nowNanos) {
+      member = member.withState(state);
+      caller = sender;
+      lastContactNanos = nowNanos;
+    }
+
+    boolean isConnected() {
+      return caller != null && !caller.getChannel().isClosed();
+    }
+
+    boolean isExpired(long nowNanos) {
+      long silenceMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - lastContactNanos);
+      return TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) > member.rebalanceTimeoutMillis()
+          || switch (member.state()) {
+            case ACTIVE, JOINING -> silenceMillis > member.sessionTimeoutMillis();
+            case NOTIFIED -> caller == null ? silenceMillis > MAX_SILENCE_MILLIS : !isConnected();
+          };
+    }
   }
 
-  boolean isDiscovering() {
-    return isDiscovering;
+  /** By group id, and then by member id. */
+  private final Map<String, Map<String, Predecessor>> predecessors = new HashMap<>();
+  private final NodeSecurity security;
+  private final LongSupplier nanoClock;
+
+  Predecessors(NodeSecurity security, LongSupplier nanoClock) {
+    this.security = security;
+    this.nanoClock = nanoClock;
   }
 
-  /** Returns the highest generation that a member of an earlier coordinator has named, or 0. */
-  int getFoundGeneration() {
-    return foundGeneration;
+  Stream<KafkaMember> streamMembers() {
+    return predecessors.values().stream().flatMap(group -> group.values().stream()).map(found -> found.member);
   }
 
-  void addMember(Member member, long nowNanos) {
-    putPredecessor(member.id, new Predecessor(member.caller, member.isWaiting(), nowNanos, member.lastContactNanos));
+  void restoreMember(KafkaMember member) {
+    putPredecessor(new Predecessor(member, null, nanoClock.getAsLong(), nanoClock.getAsLong()));
   }
 
-  /** Records that a client is told that its member id is unknown. */
-  void recordNotification(String memberId, Caller caller, long nowNanos) {
-    predecessorsById.computeIfPresent(memberId,
-        (_, known) -> new Predecessor(caller, true, known.startNanos(), nowNanos));
+  /** Call it before a reset removes {@code member}, which answers a request that waits. */
+  void addMember(Member member) {
+    KafkaMember stored = member.toStored();
+    boolean isNotified = member.isWaiting() && stored.state() == KafkaMember.State.ACTIVE;
+    long nowNanos = nanoClock.getAsLong();
+    putPredecessor(new Predecessor(isNotified ? stored.withState(KafkaMember.State.NOTIFIED) : stored, member.caller,
+        nowNanos, member.isWaiting() ? nowNanos : member.lastContactNanos));
   }
 
   /**
-   * Returns whether the client may keep its id until it joins. It then keeps sending heartbeats, by which a further
-   * coordinator finds it too.
+   * Records a request whose member id its group does not know, and returns its error. The heartbeats of an earlier
+   * coordinator's member only announce a rebalance, so that it keeps sending them.
    */
-  boolean recordHeartbeat(String memberId, Caller caller, long nowNanos) {
-    Predecessor known = predecessorsById.get(memberId);
-    boolean keepsId = known != null && !known.isNotified() && foundIds.contains(memberId);
-    predecessorsById.computeIfPresent(memberId,
-        (_, found) -> new Predecessor(caller, !keepsId, found.startNanos(), nowNanos));
-    return keepsId;
-  }
-
-  /** Records a member of an earlier coordinator. {@code generation} is negative if its request has none. */
-  void addFoundMember(String memberId, int generation, Caller caller, long nowNanos) {
-    if (foundIds.size() < MAX_COUNT && foundIds.add(memberId)) {
-      putPredecessor(memberId, new Predecessor(caller, false, nowNanos, nowNanos));
+  KafkaError recordRequest(Caller caller, MemberKey key, boolean isHeartbeat) {
+    Predecessor found = getPredecessors(key.groupId()).get(key.memberId());
+    if (found == null || !found.member.userName().equals(GroupTable.getUserName(caller))) {
+      return Group.isAssignedId(key.memberId()) && streamInstances(caller, key).findAny().isPresent()
+          ? KafkaError.FENCED_INSTANCE_ID
+          : KafkaError.UNKNOWN_MEMBER_ID;
     }
-    foundGeneration = Math.max(foundGeneration, generation);
-    lastContactNanos = nowNanos;
+    KafkaMember.State state = found.member.state();
+    boolean keepsId = isHeartbeat && found.isRestored && state == KafkaMember.State.ACTIVE;
+    found.recordContact(caller, keepsId || state == KafkaMember.State.JOINING ? state : KafkaMember.State.NOTIFIED,
+        nanoClock.getAsLong());
+    return keepsId ? KafkaError.REBALANCE_IN_PROGRESS : KafkaError.UNKNOWN_MEMBER_ID;
   }
 
-  /** Records that a client joins or leaves, which it does between two batches. */
-  void removeClient(String memberId, Caller caller, long nowNanos) {
-    predecessorsById.remove(memberId);
-    removeClients(caller::equals);
-    lastContactNanos = nowNanos;
-  }
-
-  void removeClients(Predicate<Caller> condition) {
-    predecessorsById.values().removeIf(predecessor -> condition.test(predecessor.caller()));
-  }
-
-  /** Makes the first generation wait for the members that the coordinator before {@code takeoverNanos} has had. */
-  void startDiscovery(JoinRequest request, long takeoverNanos, long nowNanos) {
-    isDiscovering = true;
-    long sessionNanos = toNanos(request.sessionTimeoutMillis());
-    sessionDeadlineNanos = takeoverNanos + sessionNanos;
-    discoveryDeadlineNanos = nowNanos + Math.min(sessionNanos / 3, MAX_DISCOVERY_NANOS);
-  }
-
-  /** Forgets the clients that have stopped or timed out, and returns whether the next generation must still wait. */
-  boolean delaysGeneration(long nowNanos, long sessionTimeoutNanos, long rebalanceTimeoutNanos) {
-    predecessorsById.values().removeIf(predecessor -> nowNanos - predecessor.startNanos() > rebalanceTimeoutNanos
-        || (predecessor.isNotified() ? predecessor.caller().getChannel().isClosed()
-            : nowNanos - predecessor.lastContactNanos() > sessionTimeoutNanos));
-    int memberCount = Generations.getMemberCount(foundGeneration);
-    isDiscovering &= nowNanos - sessionDeadlineNanos < 0 && (memberCount == Generations.UNKNOWN_COUNT
-        ? nowNanos - discoveryDeadlineNanos < 0
-        : foundIds.size() < memberCount);
-    boolean isDelayed = isDiscovering || !predecessorsById.isEmpty();
-    if (!isDelayed && nowNanos - lastContactNanos > REJOIN_NANOS) {
-      foundIds.clear();
+  /**
+   * Records that a client joins without a member id, which it does between two batches. On a new connection it is
+   * taken for one of the clients with its hash, and last for one that may process records.
+   */
+  void recordJoin(Caller caller, JoinRequest request) {
+    Map<String, Predecessor> group = getPredecessors(request.groupId());
+    if (group.isEmpty()) {
+      return;
     }
-    return isDelayed;
+    long clientHash = caller.computeClientHash(request.clientId());
+    String instanceHash = Member.hashInstanceId(request.instanceId());
+    group.values().stream().filter(found -> caller.equals(found.caller)).findAny()
+        .or(() -> group.values().stream()
+            .filter(found -> found.member.state() != KafkaMember.State.ACTIVE && !found.isConnected()
+                && found.member.clientHash() == clientHash && found.member.instanceHash().equals(instanceHash))
+            .min(Comparator.comparing(found -> found.member.state() == KafkaMember.State.NOTIFIED)))
+        .ifPresent(found -> found.recordContact(caller, KafkaMember.State.JOINING, nanoClock.getAsLong()));
+  }
+
+  /** Forgets a client that has become a member or has left, and the earlier holder of its instance id. */
+  void removeClient(Caller caller, MemberKey key) {
+    Map<String, Predecessor> group = predecessors.get(key.groupId());
+    if (group != null) {
+      streamInstances(caller, key).toList().forEach(found -> group.remove(found.member.memberId()));
+      group.values().removeIf(found -> caller.equals(found.caller)
+          || found.member.memberId().equals(key.memberId()) && sharesLog(caller, found));
+    }
+  }
+
+  /** Returns whether a client may still process the partitions that the next generation would give to the member. */
+  boolean delaysGeneration(Member member) {
+    long nowNanos = nanoClock.getAsLong();
+    return getPredecessors(member.request.groupId()).values().stream()
+        .anyMatch(found -> found.member.state() != KafkaMember.State.JOINING && !found.isExpired(nowNanos)
+            && sharesLog(member.caller, found));
+  }
+
+  void removeExpired() {
+    long nowNanos = nanoClock.getAsLong();
+    predecessors.values().forEach(group -> group.values().removeIf(found -> found.isExpired(nowNanos)));
+    predecessors.values().removeIf(Map::isEmpty);
   }
 
   void clear() {
-    predecessorsById.clear();
-    foundIds.clear();
-    isDiscovering = false;
+    predecessors.clear();
   }
 
-  private void putPredecessor(String memberId, Predecessor predecessor) {
-    if (predecessorsById.size() < MAX_COUNT) {
-      predecessorsById.put(memberId, predecessor);
-    }
+  private Stream<Predecessor> streamInstances(Caller caller, MemberKey key) {
+    String instanceHash = Member.hashInstanceId(key.instanceId());
+    return instanceHash.isEmpty() ? Stream.empty() : getPredecessors(key.groupId()).values().stream()
+        .filter(found -> found.member.instanceHash().equals(instanceHash) && sharesLog(caller, found));
   }
 
-  private static long toNanos(int timeMillis) {
-    return TimeUnit.MILLISECONDS.toNanos(timeMillis);
+  /** Users without a common log form separate groups. One in {@code admin-users} has no grants, so either may allow. */
+  private boolean sharesLog(Caller caller, Predecessor predecessor) {
+    KafkaMember member = predecessor.member;
+    return caller.hasPermission(new Permission.SharedCheckpoint(member.groupId(), member.userName()))
+        || security.checkAccess(Identity.ofUser(member.userName()),
+            new Permission.SharedCheckpoint(member.groupId(), GroupTable.getUserName(caller))).isEmpty();
+  }
+
+  private Map<String, Predecessor> getPredecessors(String groupId) {
+    return predecessors.getOrDefault(groupId, Map.of());
+  }
+
+  private void putPredecessor(Predecessor predecessor) {
+    predecessors.computeIfAbsent(predecessor.member.groupId(), _ -> new HashMap<>())
+        .put(predecessor.member.memberId(), predecessor);
   }
 }

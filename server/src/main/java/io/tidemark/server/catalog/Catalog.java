@@ -32,7 +32,7 @@ public final class Catalog {
   public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogMetadata> logs,
       int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandDeduplicationTable.Image commands,
       long epochBase,
-      Map<String, Long> endOffsetsByName, int reservedIdCount) {}
+      Map<String, Long> endOffsetsByName, int reservedIdCount, KafkaMembership.Image kafkaMembership) {}
 
   /** The ids of the nodes and logs that were added, changed or removed. */
   public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
@@ -61,6 +61,7 @@ public final class Catalog {
   /** The highest end offset of the removed logs of each name, if it is positive. Empty before format 3. */
   private final Map<String, Long> endOffsetsByName = new TreeMap<>();
   private final SharedValues sharedValues = new SharedValues();
+  private final KafkaMembership kafkaMembership = new KafkaMembership();
   private String clusterUuid = "";
   private volatile long nextOffset;
   private long controllerEpoch;
@@ -98,9 +99,13 @@ public final class Catalog {
     return commands;
   }
 
-  /** Returns the number of nodes, logs and names of removed logs. */
+  public KafkaMembership getKafkaMembership() {
+    return kafkaMembership;
+  }
+
+  /** Returns the number of nodes, logs, names of removed logs and members of Kafka groups. */
   public int getEntryCount() {
-    return nodesById.size() + logsById.size() + endOffsetsByName.size();
+    return nodesById.size() + logsById.size() + endOffsetsByName.size() + kafkaMembership.getMembersById().size();
   }
 
   /** Returns the nodes in the order of their ids, removed ones included. */
@@ -189,7 +194,7 @@ public final class Catalog {
   public Image createImage() {
     return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
         formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage(), epochBase,
-        new TreeMap<>(endOffsetsByName), reservedIdCount);
+        new TreeMap<>(endOffsetsByName), reservedIdCount, kafkaMembership.createImage());
   }
 
   /** Replaces the whole content. */
@@ -216,6 +221,7 @@ public final class Catalog {
           .filter(this::isAbsent).forEach(deletedLogIds::add);
     }
     commands.restoreImage(image.commands());
+    kafkaMembership.restoreImage(image.kafkaMembership());
   }
 
   public void applyRecord(CatalogRecord record) {
@@ -271,6 +277,8 @@ public final class Catalog {
       case CatalogRecord.ClusterIdentified identity ->
           clusterUuid = clusterUuid.isEmpty() ? identity.clusterUuid() : clusterUuid;
       case CatalogRecord.FencingRaised raise -> epochBase = Math.max(epochBase, raise.epochBase());
+      case CatalogRecord.KafkaCoordinatorStarted start -> kafkaMembership.startCoordinator(start.token());
+      case CatalogRecord.KafkaMembersChanged change -> kafkaMembership.applyChange(change);
       case CatalogRecord.LogAdopted adoption -> adoptLog(adoption, version);
       case CatalogRecord.NodeChanged change -> {
         commands.cacheResponse(change.token(), Response.DONE, version);

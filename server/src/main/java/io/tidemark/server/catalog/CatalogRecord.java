@@ -126,4 +126,16 @@ public sealed interface CatalogRecord {
    */
   @WireTag(146)
   record FencingRaised(long epochBase) implements CatalogRecord {}
+
+  /** Fences the changes of all earlier coordinators of Kafka groups. Needs format 4. */
+  @WireTag(147)
+  record KafkaCoordinatorStarted(long token) implements CatalogRecord {}
+
+  /**
+   * Adds, replaces and removes members of Kafka groups, unless another coordinator has started, or a record with a
+   * higher {@code sequence} has overtaken this one. Needs format 4.
+   */
+  @WireTag(148)
+  record KafkaMembersChanged(long coordinatorToken, long sequence, int maxGeneration, List<KafkaMember> members,
+      List<String> removedIds) implements CatalogRecord {}
 }

@@ -144,7 +144,7 @@ public final class MetadataService {
     return accessStore;
   }
 
-  MetadataLog getMetadataLog() {
+  public MetadataLog getMetadataLog() {
     return metadataLog;
   }
 

@@ -27,7 +27,7 @@ class CatalogDeletionTest {
     Catalog catalog = new Catalog();
     catalog.restoreImage(
         new Catalog.Image(20, 1, List.of(), List.of(), formatVersion, "", List.of(), catalog.createImage().commands(),
-            0, Map.of(), 0));
+            0, Map.of(), 0, catalog.createImage().kafkaMembership()));
     return catalog;
   }
 }
