@@ -36,16 +36,21 @@ final class FinalRead {
     return recordCount.get();
   }
 
+  /** Verifies the records from the position of {@code reader} to its end. */
+  static void verifyRecords(BenchLog log, LogReader reader) {
+    ReadVerifier verifier = new ReadVerifier(log.history(), reader.getNextOffset());
+    while (!reader.isAtEnd()) {
+      CursorView.verifyBatch(reader.poll(POLL_TIMEOUT), verifier, _ -> {});
+    }
+  }
+
   private long readReplica(BenchLog log, int nodeId) {
     while (true) {
       try (LogReader reader = log.history().checkEndOffset(
           () -> client.openReader(log.name(), ReadOptions.fromFloor().node(nodeId)), LogReader::getEndOffset)) {
         long startOffset = reader.getNextOffset();
         log.retention().checkFloor(startOffset);
-        ReadVerifier verifier = new ReadVerifier(log.history(), startOffset);
-        while (!reader.isAtEnd()) {
-          CursorView.verifyBatch(reader.poll(POLL_TIMEOUT), verifier, _ -> {});
-        }
+        verifyRecords(log, reader);
         return reader.getNextOffset() - startOffset;
       } catch (BelowFloorException e) {
         // The last cuts of the run may commit during this read.

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -39,6 +40,8 @@ public final class LoadRun implements AutoCloseable {
   private final List<Pacer> pacers = new ArrayList<>();
   private final List<Reader> readers = new ArrayList<>();
   private final List<LogTask> subscriptions = new ArrayList<>();
+  /** The logs that no unfiltered reader of any process reads; empty if the workload has no such reader. */
+  private final Set<Integer> unreadLogIndexes = new HashSet<>();
   private final TaskGroup pacerTasks;
   private final TaskGroup readerTasks;
   private final TaskGroup retentionTasks;
@@ -83,7 +86,7 @@ public final class LoadRun implements AutoCloseable {
     long latestNanos = Collections.max(group.exchangeValues("start", group.getClockNanos() - offsetNanos, Long.class));
     context.clock.startAfter(START_DELAY.plusNanos(latestNanos + offsetNanos - group.getClockNanos()));
     subscriptions.forEach(subscription -> readerTasks.start(() -> subscription.readRecords(() -> appendsDone)));
-    retention.startTasks(retentionTasks);
+    retention.startTasks(retentionTasks, unreadLogIndexes);
     pacers.forEach(pacer -> pacerTasks.start(pacer::submitRecords));
   }
 
@@ -202,11 +205,18 @@ public final class LoadRun implements AutoCloseable {
     List<String> racks = client.getAdmin().describeCluster().nodes().stream().map(NodeInfo::rack).distinct().toList();
     double[] logWeights = context.workload.logs().computeWeights();
     Set<Integer> ownIndexes = Set.copyOf(context.assignment.selectReaders(context.workload));
+    if (expectsReads()) {
+      IntStream.range(0, logWeights.length).forEach(unreadLogIndexes::add);
+    }
     int readerIndex = 0;
     for (Workload.ReaderGroup group : context.workload.readerGroups()) {
       int logCount = group.logsPerReader() == 0 ? logWeights.length : group.logsPerReader();
       for (int index = 0; index < group.count(); index++, readerIndex++) {
         SplittableRandom random = seeds.split();
+        List<Integer> logIndexes = selectLogs(logWeights, logCount, index, random);
+        if (!group.isFiltered()) {
+          logIndexes.forEach(unreadLogIndexes::remove);
+        }
         if (!ownIndexes.contains(readerIndex)) {
           continue;
         }
@@ -215,7 +225,7 @@ public final class LoadRun implements AutoCloseable {
             + group.name().replaceAll("\\W", "-");
         Reader reader = new Reader(context, group, index, consumerName, racks.get(readerIndex % racks.size()));
         readers.add(reader);
-        selectLogs(logWeights, logCount, index, random).forEach(logIndex -> subscriptions
+        logIndexes.forEach(logIndex -> subscriptions
             .add(group.shardCount() > 0 ? new ShardInstance(context, reader, context.logs.get(logIndex))
                 : new Subscription(context, reader, context.logs.get(logIndex), random.nextDouble())));
       }
@@ -249,8 +259,7 @@ public final class LoadRun implements AutoCloseable {
   /** Returns the number of acknowledged records that no process has read. */
   private long checkHistories() throws IOException, InterruptedException {
     HistoryComparison.Outcome outcome = HistoryComparison.checkHistories(context.group,
-        context.logs.stream().map(BenchLog::history).toList(), context.workload.producers().count(),
-        !context.workload.readerGroups().stream().allMatch(Workload.ReaderGroup::isFiltered));
+        context.logs.stream().map(BenchLog::history).toList(), context.workload.producers().count(), expectsReads());
     // A record without an acknowledgement may have been read, and already keeps the run from being verified.
     if (context.workload.hasFilters() && context.group
         .exchangeValues("unacknowledged", context.appends.getUnacknowledgedCount(), Long.class).stream()
@@ -261,6 +270,10 @@ public final class LoadRun implements AutoCloseable {
       recordFailure(outcome.uncheckedCount() + " further offsets lack matching acknowledgements and reads");
     }
     return outcome.unreadCount();
+  }
+
+  private boolean expectsReads() {
+    return !context.workload.readerGroups().stream().allMatch(Workload.ReaderGroup::isFiltered);
   }
 
   private RunReport createReport(ObjectNode logKeys) {

@@ -1,9 +1,12 @@
 package io.tidemark.bench.load;
 
+import io.tidemark.client.LogReader;
+import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 
@@ -20,12 +23,17 @@ final class RetentionDriver {
     client = context.createClient("");
   }
 
-  void startTasks(TaskGroup tasks) {
+  /**
+   * @param unreadLogIndexes the logs that no reader covers. Their publishers read the records before each snapshot,
+   *     since the final read could not verify them after a cut.
+   */
+  void startTasks(TaskGroup tasks, Set<Integer> unreadLogIndexes) {
     long intervalNanos = context.assignment.isCoordinator() ? context.snapshots.intervalNanos() : 0;
     for (int index = 0; intervalNanos > 0 && index < context.logs.size(); index++) {
       BenchLog log = context.logs.get(index);
       long firstNanos = intervalNanos + intervalNanos / context.logs.size() * index;
-      tasks.start(() -> publishSnapshots(log, firstNanos, intervalNanos));
+      boolean readsRecords = unreadLogIndexes.contains(index);
+      tasks.start(() -> publishSnapshots(log, firstNanos, intervalNanos, readsRecords));
     }
     tasks.start(this::checkFloors);
   }
@@ -34,14 +42,20 @@ final class RetentionDriver {
     return snapshotCount.sum();
   }
 
-  private void publishSnapshots(BenchLog log, long firstNanos, long intervalNanos) throws InterruptedException {
+  private void publishSnapshots(BenchLog log, long firstNanos, long intervalNanos, boolean readsRecords)
+      throws InterruptedException {
     long publishedOffset = 0;
+    long readOffset = 0;
     long dueNanos = firstNanos;
     while (context.clock.waitUntil(dueNanos)) {
       long offset = log.history().getAcknowledgedEndOffset();
       if (offset > publishedOffset) {
         log.retention().noteSnapshot(offset);
         try {
+          if (readsRecords) {
+            verifyRecordsFrom(log, readOffset);
+            readOffset = offset;
+          }
           client.getSnapshots().publishSnapshot(log.name(), offset, SnapshotInfo.DEFAULT_KIND,
               log.retention().createSnapshotContent(offset, context.snapshots.sizeBytes()));
           publishedOffset = offset;
@@ -51,6 +65,13 @@ final class RetentionDriver {
         }
       }
       dueNanos = Math.max(dueNanos + intervalNanos, context.clock.getNanos());
+    }
+  }
+
+  private void verifyRecordsFrom(BenchLog log, long offset) {
+    try (LogReader reader = log.history().checkEndOffset(
+        () -> client.openReader(log.name(), ReadOptions.fromOffset(offset)), LogReader::getEndOffset)) {
+      FinalRead.verifyRecords(log, reader);
     }
   }
 

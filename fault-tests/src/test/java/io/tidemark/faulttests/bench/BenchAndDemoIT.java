@@ -42,6 +42,20 @@ class BenchAndDemoIT {
   }
 
   @Test
+  void benchVerifiesLogsThatAreCutWithoutAReader() throws Exception {
+    Path workload = Files.writeString(directory.resolve("workload.json"), """
+        {"duration_s": 6, "rate": 1500, "logs": {"count": 3}, "producers": {"count": 4},
+         "readers": [{"name": "tail", "count": 1, "logs_per_reader": 1, "checkpoint_interval_ms": 200}]}""");
+
+    JsonNode result = runCommand("bench", "--workload", workload.toString(), "--log-set", "retain-bytes=256KiB",
+        "--log-set", "segment-bytes=64KiB").getLast();
+
+    assertThat(result.path("result").asString()).isEqualTo("verified");
+    // The log with the reader has less than half of the records, so the others were cut too.
+    assertThat(result.path("final_read_records").asLong()).isLessThan(result.path("acknowledged").asLong() / 2);
+  }
+
+  @Test
   void benchVerifiesConditionsFiltersAndShards() throws Exception {
     Path workload = Files.writeString(directory.resolve("workload.json"), """
         {"duration_s": 8, "rate": 1000, "key_conditions": true, "producers": {"count": 4},
