@@ -135,7 +135,12 @@ public final class PartitionedReader implements AutoCloseable {
       throw new IllegalStateException(
           "partition=" + partition + " is not read as a consumer; use openPartitionedConsumer");
     }
-    return consumer.checkpointAsync(offset);
+    // A refusal may have revoked the consumer, which the next poll must report even if the partition is idle.
+    return consumer.checkpointAsync(offset).whenComplete((unused, error) -> {
+      if (error != null) {
+        readyPartitions.markReady(partition);
+      }
+    });
   }
 
   /** Ends all subscriptions and invalidates the last batch. A waiting {@link #poll} fails with the code CLOSED. */

@@ -21,15 +21,20 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import tools.jackson.databind.JsonNode;
 
-/** One log with one consumer, whose instances run the loop of the user guide on their own threads. */
+/** One log with one consumer, whose instances run the loops of the manual in the background. */
 final class ConsumerVariant implements AutoCloseable {
   static final String CONSUMER_NAME = "billing";
   static final String MATCHING_PREFIX = "eu";
@@ -38,24 +43,36 @@ final class ConsumerVariant implements AutoCloseable {
     OPENED, JOINED, PROJECTION
   }
 
+  enum Interface {
+    JAVA, COMMAND_LINE, HTTP
+  }
+
+  /** Where the records are. An empty value stands for a log without an archive, or for readers without a proxy. */
+  record Source(Optional<String> archiveUri, Optional<String> proxyAddress) {}
+
   /** A count of 0 stands for a log without partitions, or a consumer without key shards. */
-  record Shape(ReaderType type, int partitionCount, int shardCount, boolean isFiltered) {}
+  record Shape(Interface api, ReaderType type, int partitionCount, int shardCount, boolean isFiltered) {}
 
   record Delivery(int partition, long offset, String value) {}
 
   final Shape shape;
   final String logName;
-  final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
-  /** One for each instance that has ended by itself. */
-  final Queue<ErrorCode> failureCodes = new ConcurrentLinkedQueue<>();
+  private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
+  private final Queue<ErrorCode> failureCodes = new ConcurrentLinkedQueue<>();
   private final TestCluster cluster;
+  private final Source source;
   private final List<Thread> instances = new ArrayList<>();
+  private final List<CommandInstance> commands = new ArrayList<>();
+  private final Set<Thread> projectingInstances = ConcurrentHashMap.newKeySet();
 
-  ConsumerVariant(TestCluster cluster, String logName, Shape shape) {
+  ConsumerVariant(TestCluster cluster, Source source, String logName, Shape shape) {
     this.cluster = cluster;
+    this.source = source;
     this.logName = logName;
     this.shape = shape;
-    Map<String, String> settings = Map.of("snapshot-policy", "position", "max-bytes", "4MiB");
+    Map<String, String> settings = new HashMap<>(Map.of("snapshot-policy", "position", "max-bytes", "4MiB"));
+    source.archiveUri().ifPresent(uri -> settings.putAll(
+        Map.of("archive-uri", uri, "archive-interval", "200ms", "segment-bytes", "4KiB", "retain-bytes", "4KiB")));
     if (shape.partitionCount() == 0) {
       cluster.admin.createLog(logName, settings);
     } else {
@@ -67,11 +84,23 @@ final class ConsumerVariant implements AutoCloseable {
   /** Returns each combination that the client supports. */
   static Stream<Shape> streamShapes() {
     return Stream.of(false, true)
-        .flatMap(isFiltered -> Stream.of(new Shape(ReaderType.OPENED, 0, 0, isFiltered),
-            new Shape(ReaderType.OPENED, 2, 0, isFiltered), new Shape(ReaderType.JOINED, 0, 2, isFiltered),
-            new Shape(ReaderType.JOINED, 2, 0, isFiltered), new Shape(ReaderType.JOINED, 2, 2, isFiltered),
-            new Shape(ReaderType.PROJECTION, 0, isFiltered ? 1 : 0, isFiltered),
-            new Shape(ReaderType.PROJECTION, 0, 2, isFiltered)));
+        .flatMap(isFiltered -> Stream.concat(Stream.of(Interface.values()).flatMap(api -> Stream.of(
+            new Shape(api, ReaderType.OPENED, 0, 0, isFiltered), new Shape(api, ReaderType.OPENED, 2, 0, isFiltered),
+            new Shape(api, ReaderType.JOINED, 0, 2, isFiltered), new Shape(api, ReaderType.JOINED, 2, 0, isFiltered),
+            new Shape(api, ReaderType.JOINED, 2, 2, isFiltered))),
+            Stream.of(new Shape(Interface.JAVA, ReaderType.PROJECTION, 0, isFiltered ? 1 : 0, isFiltered),
+                new Shape(Interface.JAVA, ReaderType.PROJECTION, 0, 2, isFiltered))));
+  }
+
+  Queue<Delivery> getDeliveries() {
+    commands.forEach(CommandInstance::consumeOutput);
+    return deliveries;
+  }
+
+  /** Returns one for each instance that has ended by itself. */
+  Queue<ErrorCode> getFailureCodes() {
+    commands.forEach(CommandInstance::consumeOutput);
+    return failureCodes;
   }
 
   void registerConsumer(boolean isFiltered) {
@@ -87,10 +116,16 @@ final class ConsumerVariant implements AutoCloseable {
 
   /** Appends {@code recordCount} records with different keys to each partition. */
   void appendRecords(String keyPrefix, String value, int recordCount) {
+    // Large records in entries of their own fill segments, which then leave the disks.
+    String padding = source.archiveUri().isPresent() ? " ".repeat(1000) : "";
     for (String name : listPartitionNames()) {
       try (AppendSession session = cluster.client.openSession(name)) {
-        IntStream.range(0, recordCount)
-            .forEach(index -> session.append(encodeText(keyPrefix + index), encodeText(value)));
+        for (int index = 0; index < recordCount; index++) {
+          session.append(encodeText(keyPrefix + index), encodeText(value + padding));
+          if (!padding.isEmpty()) {
+            session.flush();
+          }
+        }
       }
     }
   }
@@ -104,16 +139,42 @@ final class ConsumerVariant implements AutoCloseable {
   }
 
   boolean hasEnded() {
-    return failureCodes.size() == instances.size();
+    return getFailureCodes().size() == instances.size() + commands.size();
+  }
+
+  /** Returns whether some records of each partition are only in the archive. */
+  boolean hasLeftDisks() {
+    return listPartitionNames().stream().allMatch(name -> cluster.admin.getLogStatus(name).replicas().stream()
+        .allMatch(replica -> replica.status().filter(status -> status.localFloorOffset() > 0).isPresent()));
+  }
+
+  /** Returns false while an instance of a sharded projection has not had a shard. It may not have started yet. */
+  boolean hasStartedProjections() {
+    return shape.type() != ReaderType.PROJECTION || shape.shardCount() < 2
+        || projectingInstances.size() == instances.size();
   }
 
   void startInstance() {
+    if (shape.api() == Interface.COMMAND_LINE) {
+      ProcessBuilder command =
+          cluster.createCommand("read", logName, "--consumer", CONSUMER_NAME, "--commit", "--follow", "--json");
+      if (shape.type() == ReaderType.JOINED) {
+        command.command().add("--join");
+      }
+      source.proxyAddress().ifPresent(address -> command.command().add("--proxy=" + address));
+      commands.add(new CommandInstance(command, this::recordLine));
+      return;
+    }
     Thread instance = new Thread(() -> {
       try {
-        runInstance(cluster.client);
+        if (shape.api() == Interface.HTTP) {
+          runHttpInstance();
+        } else {
+          runInstance(cluster.client);
+        }
       } catch (TidemarkException e) {
         failureCodes.add(e.getCode());
-      } catch (CancellationException ignored) {
+      } catch (CancellationException | InterruptedException ignored) {
         // The test has ended.
       }
     });
@@ -124,6 +185,7 @@ final class ConsumerVariant implements AutoCloseable {
   @Override
   public void close() {
     instances.forEach(Thread::interrupt);
+    commands.forEach(CommandInstance::close);
   }
 
   @Override
@@ -131,10 +193,21 @@ final class ConsumerVariant implements AutoCloseable {
     return shape.toString();
   }
 
+  private void runHttpInstance() throws InterruptedException {
+    var instance = new HttpInstance(cluster.httpUrl + "/logs/" + logName, this::recordLine);
+    if (shape.type() == ReaderType.JOINED) {
+      instance.runJoinLoop(CONSUMER_NAME);
+    } else {
+      instance.runReadLoop(CONSUMER_NAME, shape.partitionCount(),
+          source.proxyAddress().map(address -> "&proxy=" + address).orElse(""));
+    }
+  }
+
   private void runInstance(TidemarkClient client) {
+    ReadOptions readOptions = source.proxyAddress().map(ReadOptions.fromCheckpoint(CONSUMER_NAME)::proxy)
+        .orElse(ReadOptions.fromCheckpoint(CONSUMER_NAME));
     if (shape.type() == ReaderType.OPENED) {
-      try (PartitionedReader reader =
-          client.openPartitionedConsumer(logName, ReadOptions.fromCheckpoint(CONSUMER_NAME).follow(true))) {
+      try (PartitionedReader reader = client.openPartitionedConsumer(logName, readOptions.follow(true))) {
         while (!reader.isAtEnd()) {
           reader.poll(Duration.ofHours(1)).ifPresent(batch -> {
             batch.records().forEach(record -> recordDelivery(batch.partition(), record));
@@ -143,7 +216,7 @@ final class ConsumerVariant implements AutoCloseable {
         }
       }
     } else if (shape.type() == ReaderType.JOINED) {
-      try (ShardedConsumer consumer = client.joinConsumer(logName, CONSUMER_NAME)) {
+      try (ShardedConsumer consumer = client.joinConsumer(logName, readOptions)) {
         while (true) {
           consumer.poll(Duration.ofHours(1)).forEach(record -> recordDelivery(consumer.getPartition(), record));
           consumer.checkpoint();
@@ -154,13 +227,27 @@ final class ConsumerVariant implements AutoCloseable {
       if (shape.shardCount() == 0) {
         new ProjectionRunner(client, options, new RecordingProjection()).run();
       } else {
-        new ShardedProjectionRunner(client, options, shard -> new RecordingProjection()).run();
+        Thread instance = Thread.currentThread();
+        new ShardedProjectionRunner(client, options, shard -> {
+          projectingInstances.add(instance);
+          return new RecordingProjection();
+        }).run();
       }
     }
   }
 
   private void recordDelivery(int partition, LogRecord record) {
-    deliveries.add(new Delivery(partition, record.offset(), new String(record.value(), StandardCharsets.UTF_8)));
+    deliveries
+        .add(new Delivery(partition, record.offset(), new String(record.value(), StandardCharsets.UTF_8).strip()));
+  }
+
+  private void recordLine(JsonNode line) {
+    if (line.has("error")) {
+      failureCodes.add(ErrorCode.valueOf(line.get("error").asString()));
+    } else if (line.has("value")) {
+      deliveries.add(new Delivery(line.path("partition").asInt(0), line.get("offset").asLong(),
+          line.get("value").asString().strip()));
+    }
   }
 
   private static byte[] encodeText(String text) {

@@ -35,6 +35,7 @@ final class TestCluster implements AutoCloseable {
   final TidemarkClient client;
   final TidemarkAdmin admin;
   final String bootstrap;
+  final String httpUrl;
 
   private final TemporaryCluster cluster = new TemporaryCluster(Path.of("target"));
   private int logCount;
@@ -53,17 +54,24 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster() throws IOException {
-    this(CLUSTER_SIZE, Map.of(),
-        Integer.getInteger("tidemark.base-port", TemporaryCluster.findFreeBasePort(CLUSTER_SIZE)));
+    this(new ClusterOptions(CLUSTER_SIZE, CLUSTER_SIZE,
+        Integer.getInteger("tidemark.base-port", TemporaryCluster.findFreeBasePort(CLUSTER_SIZE)), Map.of()));
   }
 
   /** Starts a cluster for one test. */
   TestCluster(int nodeCount, Map<String, String> settings) throws IOException {
-    this(nodeCount, settings, TemporaryCluster.findFreeBasePort(nodeCount));
+    this(nodeCount, settings, 0);
   }
 
-  private TestCluster(int nodeCount, Map<String, String> settings, int basePort) throws IOException {
-    cluster.start(new ClusterOptions(nodeCount, CLUSTER_SIZE, basePort, settings), false, TIMEOUT);
+  /** Starts a cluster with read proxies for one test. */
+  TestCluster(int nodeCount, Map<String, String> settings, int proxyCount) throws IOException {
+    this(new ClusterOptions(nodeCount, CLUSTER_SIZE, TemporaryCluster.findFreeBasePort(nodeCount + proxyCount),
+        settings).withReadProxyCount(proxyCount));
+  }
+
+  private TestCluster(ClusterOptions options) throws IOException {
+    cluster.start(options, false, TIMEOUT);
+    httpUrl = "http://" + cluster.getCluster().getNode(1).getStatus().httpAddress().orElseThrow() + "/api/v1";
     bootstrap = cluster.getCluster().getBootstrap();
     client = TidemarkClient.connect(bootstrap);
     admin = client.getAdmin();
@@ -71,6 +79,11 @@ final class TestCluster implements AutoCloseable {
 
   String createLog() {
     return admin.createLog("log-" + ++logCount).name();
+  }
+
+  /** Returns the address of the first read proxy. */
+  String getProxyAddress() throws IOException {
+    return cluster.getCluster().getProxies().getFirst().loadConfig().address().toString();
   }
 
   void killNodes() throws IOException {
@@ -105,12 +118,17 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Runs {@code tidemark} against this cluster, and expects it to succeed. */
-  void runCommand(String... arguments) throws IOException, InterruptedException {
-    var builder = new ProcessBuilder(System.getProperty("tidemark.home") + "/bin/tidemark").redirectErrorStream(true);
+  /** Prepares {@code tidemark} to run against this cluster. */
+  ProcessBuilder createCommand(String... arguments) {
+    var builder = new ProcessBuilder(System.getProperty("tidemark.home") + "/bin/tidemark");
     builder.command().addAll(List.of(arguments));
     builder.environment().putAll(Map.of("TIDEMARK_BOOTSTRAP", bootstrap, "TIDEMARK_AUTO_BUILD", "false"));
-    Process process = builder.start();
+    return builder;
+  }
+
+  /** Runs {@code tidemark} against this cluster, and expects it to succeed. */
+  void runCommand(String... arguments) throws IOException, InterruptedException {
+    Process process = createCommand(arguments).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
   }
