@@ -2,7 +2,9 @@ package io.tidemark.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.MediaTypes;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -36,6 +38,27 @@ class StaleRequestTest {
     assertNamesSource(api.send("PATCH", log + "/settings", "{'settings':{'snapshot-policy':'position'}}"));
     assertNamesSource(api.send("POST", log + "/external-snapshots", "{'offset':5,'uri':'file:/s'}"));
     assertNamesSource(api.send("POST", log + "/snapshots?offset=5", MediaTypes.BYTES, new byte[1]));
+  }
+
+  @Test
+  void fencedAppendIsNeverReportedAsAbsent() {
+    int failureCount = 0;
+    try (TidemarkClient client = NODE.getNode().connectNativeClient()) {
+      for (int number = 0; number < 2000 && failureCount < 5; number++) {
+        String name = "checkout-" + number;
+        var reply = CompletableFuture
+            .supplyAsync(() -> api.send("POST", log + "/records?session=" + name + "&first_number=0", "{}"));
+        // A delayed attempt of the same request opens the session in this way.
+        while (!reply.isDone()) {
+          client.openSession(logName, name).close();
+        }
+        if (reply.join().status() != 200) {
+          failureCount++;
+          assertThat(reply.join().assertFailure(504, "OUTCOME_UNKNOWN").get("definitely_absent").asBoolean()).isFalse();
+        }
+      }
+    }
+    assertThat(failureCount).isPositive();
   }
 
   @Test

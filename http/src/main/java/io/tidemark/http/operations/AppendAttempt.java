@@ -80,12 +80,13 @@ final class AppendAttempt {
   }
 
   /**
-   * Returns whether the first failed record may have been stored by an earlier request to another node. That would have
-   * fenced a reused session, which learns of it only from a leader. The refusal of a condition does not end the
+   * Returns whether the first failed record may have been stored by another attempt of this request, which has fenced
+   * the session. A reused session learns of that only from a leader. The refusal of a condition does not end the
    * session: it was committed, so the session was not fenced.
    */
-  private boolean mayBeStoredElsewhere(int storedCount) {
-    return reused && isNumbered() && storedCount == 0 && session.hasEnded();
+  private boolean mayBeStoredElsewhere(int storedCount, AppendException failure) {
+    return isNumbered()
+        && (failure.getCode() == ErrorCode.SESSION_FENCED || reused && storedCount == 0 && session.hasEnded());
   }
 
   /** Writes the result of a successful attempt. */
@@ -116,9 +117,10 @@ final class AppendAttempt {
     if (!(cause instanceof AppendException failure)) {
       return new CompletionException(cause);
     }
-    if (mayBeStoredElsewhere(storedCount) && failure.isDefinitelyAbsent()) {
+    if (mayBeStoredElsewhere(storedCount, failure) && failure.isDefinitelyAbsent()) {
       return OperationFailure.fromFailedLine(new AppendException(ErrorCode.OUTCOME_UNKNOWN,
-          "an earlier request may have stored the record; in this one, " + failure.getMessage()), 1);
+          "another request may have stored the record; in this one, " + failure.getMessage()),
+          duplicateCount + storedCount + 1L);
     }
     if (isAtomic) {
       return OperationFailure.fromFailedAppend(failure);
