@@ -19,7 +19,8 @@ import java.util.Properties;
  *
  * <p>
  * A row's id is its number. This relies on ids becoming visible in increasing order and never being reused. SQLite's
- * single writer and AUTOINCREMENT ensure both; a sequence in a database with concurrent writers does not.
+ * single writer and AUTOINCREMENT ensure both; a sequence in a database with concurrent writers does not. A restored
+ * database does reuse ids, so the relay records in it how far it may have appended.
  */
 public final class OutboxRelay implements Outbox {
   private OutboxRelay() {}
@@ -36,20 +37,23 @@ public final class OutboxRelay implements Outbox {
     }
   }
 
-  /** Opens the database and creates the table if it is missing. */
+  /** Opens the database and creates the tables if they are missing. */
   static Connection openDatabase(Path file) throws SQLException {
     Properties settings = new Properties();
     settings.setProperty("journal_mode", "WAL");
+    settings.setProperty("synchronous", "FULL");
     settings.setProperty("busy_timeout", "60000");
     Connection database = DriverManager.getConnection("jdbc:sqlite:" + file.toUri(), settings);
     try (Statement statement = database.createStatement()) {
       statement.execute("CREATE TABLE IF NOT EXISTS outbox (id INTEGER PRIMARY KEY AUTOINCREMENT, key, value)");
+      statement.execute("CREATE TABLE IF NOT EXISTS outbox_counter AS SELECT -1 AS last_number");
     }
     return database;
   }
 
   @Override
   public List<Entry> fetchEntries(Connection database, long lastNumber) throws SQLException {
+    requireCounter(database, lastNumber);
     List<Entry> entries = new ArrayList<>();
     try (PreparedStatement select =
         database.prepareStatement("SELECT id, key, value FROM outbox WHERE id > ? ORDER BY id LIMIT 500")) {
@@ -61,7 +65,25 @@ public final class OutboxRelay implements Outbox {
         }
       }
     }
+    if (!entries.isEmpty()) {
+      try (PreparedStatement update =
+          database.prepareStatement("UPDATE outbox_counter SET last_number = max(last_number, ?)")) {
+        update.setLong(1, entries.get(entries.size() - 1).firstNumber());
+        update.executeUpdate();
+      }
+    }
     return entries;
+  }
+
+  /** A new row under an id that the session has passed would be deleted without being appended. */
+  private static void requireCounter(Connection database, long lastNumber) throws SQLException {
+    try (Statement statement = database.createStatement();
+        ResultSet counter = statement.executeQuery("SELECT last_number FROM outbox_counter")) {
+      if (!counter.next() || counter.getLong(1) < lastNumber) {
+        throw new IllegalStateException("the session has stored number " + lastNumber + ", which outbox_counter has "
+            + "not reached: the database was restored. Delete the rows that the log has, and use a new session name");
+      }
+    }
   }
 
   @Override

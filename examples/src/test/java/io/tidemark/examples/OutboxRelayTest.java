@@ -38,10 +38,10 @@ class OutboxRelayTest {
     try (Connection database = OutboxRelay.openDatabase(file); Statement statement = database.createStatement()) {
       for (int round = 0; round < KILL_COUNT; round++) {
         insertRows(database, statement);
-        // While the write lock is held the relay cannot delete, so it dies with rows that are appended and still there.
-        boolean holdsWriteLock = round % 2 == 0;
-        if (holdsWriteLock) {
-          statement.execute("BEGIN IMMEDIATE");
+        // A relay that cannot delete dies with rows that are appended and still there.
+        boolean keepsRows = round % 2 == 0;
+        if (keepsRows) {
+          statement.execute("CREATE TRIGGER keep_rows BEFORE DELETE ON outbox BEGIN SELECT RAISE(IGNORE); END");
         }
         long previousEndOffset = getEndOffset();
         Process relay = startRelay(file);
@@ -50,9 +50,9 @@ class OutboxRelayTest {
         } finally {
           relay.destroyForcibly().waitFor();
         }
-        if (holdsWriteLock) {
+        if (keepsRows) {
           assertThat(getEndOffset() + countRows(statement)).isGreaterThan(insertedValues.size());
-          statement.execute("ROLLBACK");
+          statement.execute("DROP TRIGGER keep_rows");
         }
       }
 
@@ -67,6 +67,35 @@ class OutboxRelayTest {
       }
     }
     assertThat(cluster.readValues(logName, ReadOptions.fromOffset(0))).isEqualTo(insertedValues);
+  }
+
+  @Test
+  void stopsAndDeletesNothingIfTheDatabaseReusesIds(@TempDir Path directory) throws Exception {
+    Path file = directory.resolve("shop.db");
+    Path restoredFile = directory.resolve("restored.db");
+    try (Connection database = OutboxRelay.openDatabase(file); Statement statement = database.createStatement()) {
+      statement.execute("VACUUM INTO '" + restoredFile + "'");
+      insertRows(database, statement);
+      Process relay = startRelay(file);
+      try {
+        TestCluster.waitUntil("the outbox is empty", () -> countRows(statement) == 0);
+      } finally {
+        relay.destroyForcibly().waitFor();
+      }
+    }
+
+    try (Connection database = OutboxRelay.openDatabase(restoredFile);
+        Statement statement = database.createStatement()) {
+      insertRows(database, statement);
+      insertRows(database, statement);
+      Process relay = startRelay(restoredFile);
+      try {
+        TestCluster.waitUntil("the relay ends", () -> !relay.isAlive() || countRows(statement) == 0);
+      } finally {
+        relay.destroyForcibly().waitFor();
+      }
+      assertThat(countRows(statement)).isEqualTo(2 * ROWS_PER_ROUND);
+    }
   }
 
   private Process startRelay(Path file) throws IOException {

@@ -13,7 +13,11 @@ public interface Outbox {
   /** Records that are appended atomically, with the numbers from {@code firstNumber} on. */
   record Entry(long firstNumber, List<NewRecord> records) {}
 
-  /** Returns the next rows above {@code lastNumber} by number, or none. {@code lastNumber} is -1 in a new session. */
+  /**
+   * Returns the next rows above {@code lastNumber} by number, or none. {@code lastNumber} is -1 in a new session. A
+   * restored database reuses numbers, so durably record the highest returned one in it, and throw if {@code lastNumber}
+   * is above that.
+   */
   List<Entry> fetchEntries(Connection database, long lastNumber) throws SQLException;
 
   /** Deletes the rows up to {@code lastNumber}, which the log has stored. */
