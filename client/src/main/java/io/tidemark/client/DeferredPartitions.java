@@ -8,13 +8,14 @@ import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.Precondition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,6 +28,10 @@ import org.slf4j.LoggerFactory;
 final class DeferredPartitions {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionedReader.class);
   private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+  interface PartitionOpener {
+    void open(Response.LogLocation location, Optional<Precondition> precondition);
+  }
 
   private record OpenedPartition(Response.LogLocation location, ConsumerInfo consumer) {}
 
@@ -49,11 +54,10 @@ final class DeferredPartitions {
   }
 
   /** Calls {@code openPartition}, and keeps a failure that a later attempt may overcome. */
-  void openOrDefer(PartitionedReader reader, Response.LogLocation location,
-      Consumer<Response.LogLocation> openPartition) {
-    client.await(firstOpened);
+  void openOrDefer(PartitionedReader reader, Response.LogLocation location, PartitionOpener openPartition) {
+    OpenedPartition first = client.await(firstOpened);
     try {
-      openPartition.accept(location);
+      openAsHolder(reader, location, first, openPartition);
       failures.remove(location);
     } catch (TidemarkException e) {
       if (!Failures.isTransient(e.getFailure()) && e.getCode() != ErrorCode.DISK_FULL) {
@@ -65,7 +69,7 @@ final class DeferredPartitions {
   }
 
   /** With {@code follow}, starts retries until {@code reader} is closed. */
-  void startRetries(PartitionedReader reader, boolean follow, Consumer<Response.LogLocation> openPartition) {
+  void startRetries(PartitionedReader reader, boolean follow, PartitionOpener openPartition) {
     if (failures.isEmpty() || !follow) {
       return;
     }
@@ -78,14 +82,7 @@ final class DeferredPartitions {
           Thread.sleep(RETRY_DELAY.toMillis());
           List<Response.LogLocation> locations = List.copyOf(failures.keySet());
           PartitionTasks.runAll(locations.size(), index -> {
-            openOrDefer(reader, locations.get(index), location -> {
-              // The query waits through the outage, so that the check is recent when the opening fences a holder.
-              findStart(location, opened.consumer().name());
-              requireHolder(opened);
-              if (!reader.isClosed()) {
-                openPartition.accept(location);
-              }
-            });
+            openOrDefer(reader, locations.get(index), openPartition);
             return index;
           });
         }
@@ -97,6 +94,27 @@ final class DeferredPartitions {
     }, "tidemark-deferred-partitions");
     thread.setDaemon(true);
     thread.start();
+  }
+
+  /**
+   * The opening names the epoch that the partition had before the check of the first one. However late it arrives, it
+   * thus cannot fence an instance that has opened both since.
+   */
+  private void openAsHolder(PartitionedReader reader, Response.LogLocation location, OpenedPartition first,
+      PartitionOpener openPartition) {
+    while (!reader.isClosed()) {
+      long epoch = findStart(location, first.consumer().name()).consumer().map(ConsumerInfo::epoch).orElse(0L);
+      requireHolder(first);
+      try {
+        openPartition.open(location, Optional.of(Precondition.ofConsumerEpoch(epoch)));
+        return;
+      } catch (TidemarkException e) {
+        // The opening of a predecessor may have arrived first.
+        if (e.getCode() != ErrorCode.CONSUMER_FENCED) {
+          throw e;
+        }
+      }
+    }
   }
 
   private void requireHolder(OpenedPartition opened) {

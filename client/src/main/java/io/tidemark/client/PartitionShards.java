@@ -90,7 +90,7 @@ final class PartitionShards {
   private long retryNanos = System.nanoTime();
   private long epochCheckNanos = System.nanoTime();
   private int checkedIndex;
-  private @Nullable ErrorCode reportedCode;
+  private volatile @Nullable ErrorCode reportedCode;
   /** The start of the missing range for which the shards were last opened again, or -1. */
   private long missingOffset = -1;
 
@@ -220,7 +220,7 @@ final class PartitionShards {
 
   /**
    * Checkpoints the shards that have progress, and completes with their number. It ignores a shard that is fenced. A
-   * full log accepts only the checkpoints that free space, so its refusal counts only if it accepts none.
+   * full log accepts only the checkpoints that free space, and the next call repeats the others.
    */
   CompletableFuture<Integer> checkpointAsync() {
     List<CompletableFuture<Response>> outcomes = shards.values().stream().filter(Shard::hasProgress).map(shard -> {
@@ -230,10 +230,10 @@ final class PartitionShards {
     }).toList();
     return combineFutures(outcomes).thenApply(ignored -> {
       List<Response> responses = outcomes.stream().map(CompletableFuture::join).toList();
-      boolean isAnyAccepted = responses.contains(Response.DONE);
       for (Response response : responses) {
-        if (response instanceof Failure failure && failure.code() != ErrorCode.CONSUMER_FENCED
-            && !(failure.code() == ErrorCode.DISK_FULL && isAnyAccepted)) {
+        if (response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL) {
+          requireTransient(failure);
+        } else if (response instanceof Failure failure && failure.code() != ErrorCode.CONSUMER_FENCED) {
           throw TidemarkException.of(failure);
         }
       }

@@ -39,7 +39,7 @@ public final class PositionToken {
 
   /** Returns a token that names no history, and with a {@code consumerEpoch} of 0 no consumer. */
   public static PositionToken of(OptionalLong logId, long consumerEpoch) {
-    return new PositionToken(logId, new Precondition(0, consumerEpoch, Optional.empty(), false));
+    return new PositionToken(logId, Precondition.ofConsumerEpoch(consumerEpoch));
   }
 
   /** Parses the text of a token that a log has issued, or a result of {@link LogReader#getHistory()}. */

@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
@@ -12,6 +13,7 @@ import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.Precondition;
 import io.tidemark.protocol.model.RecordFilter;
 import java.time.Instant;
 import java.util.Optional;
@@ -169,7 +171,7 @@ public final class ReadOptions {
     } else if (!consumerName.isEmpty()) {
       ConsumerResponse.StartPoint start =
           client.queryLog(location, new Query.FindStart(consumerName), ConsumerResponse.StartPoint.class);
-      startOffset = requireConsumer(start, location, consumerName).checkpointOffset();
+      startOffset = findLowestCheckpoint(client, location, requireConsumer(start, location, consumerName));
       registeredFilter = start.consumer().orElseThrow().filter();
       // With another filter the read may omit records of the consumer, so its token must not allow a checkpoint.
       consumerEpoch = filter.matchesAll() || filter.equals(registeredFilter) ? start.readEpoch() : 0;
@@ -182,13 +184,22 @@ public final class ReadOptions {
   }
 
   /** Takes a new epoch of the consumer. The caller reads with the filter of the result. */
-  ConsumerInfo openConsumer(BlockingClient client, Response.LogLocation location) {
+  ConsumerInfo openConsumer(BlockingClient client, Response.LogLocation location, Optional<Precondition> precondition) {
     String name = getConsumerName();
     RecordFilter shardFilter = !ShardNames.isShard(name) ? RecordFilter.ALL
         : requireConsumer(client.queryLog(location, new Query.FindStart(name), ConsumerResponse.StartPoint.class),
             location, name).filter();
-    return client.commitCommand(location, new ConsumerCommand.OpenConsumer(name, Optional.empty(), shardFilter),
-        ConsumerResponse.ConsumerResult.class).consumer();
+    Response response = client.await(client.async.commitCommand(location,
+        new ConsumerCommand.OpenConsumer(name, Optional.empty(), shardFilter), precondition, client.timeout));
+    return Failures.castResponse(response, ConsumerResponse.ConsumerResult.class).consumer();
+  }
+
+  /** The checkpoint of a sharded consumer ignores its evicted shards, whose records a read of all keys needs too. */
+  private long findLowestCheckpoint(BlockingClient client, Response.LogLocation location, ConsumerInfo consumer) {
+    return consumer.filter().shardCount() == 0 || ShardNames.isShard(consumerName) ? consumer.checkpointOffset()
+        : client.queryLog(location, new Query.ListConsumers(), ConsumerResponse.ConsumerList.class).consumers().stream()
+            .filter(shard -> ShardNames.getConsumerName(shard.name()).equals(consumerName))
+            .mapToLong(ConsumerInfo::checkpointOffset).reduce(consumer.checkpointOffset(), Math::min);
   }
 
   static ConsumerInfo requireConsumer(ConsumerResponse.StartPoint start, Response.LogLocation location, String name) {

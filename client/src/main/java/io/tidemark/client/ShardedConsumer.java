@@ -155,7 +155,8 @@ public final class ShardedConsumer implements AutoCloseable {
 
   /**
    * Checkpoints all polled records, and those that the filter has skipped. It ignores a shard that another instance
-   * has taken over, which repeats those records. In a full log it may move only the shards that hold the floor.
+   * has taken over, which repeats those records. In a full partition it may move only the shards that hold the floor,
+   * and leaves the others to a later call.
    */
   public void checkpoint() {
     client.await(checkpointAsync());

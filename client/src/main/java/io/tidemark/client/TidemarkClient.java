@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.Precondition;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
@@ -123,7 +124,7 @@ public final class TidemarkClient implements AutoCloseable {
   /** Like {@link #openConsumer(String, String)}, with options that start with {@link ReadOptions#fromCheckpoint}. */
   public LogConsumer openConsumer(String logName, ReadOptions options) {
     Response.LogLocation location = client.resolveLog(logName);
-    return resumeConsumer(location, options.openConsumer(client, location), options, null);
+    return resumeConsumer(location, options.openConsumer(client, location, Optional.empty()), options, null);
   }
 
   /** Opens an anonymous session over all partitions of a log. An unpartitioned log counts as one partition. */
@@ -166,12 +167,14 @@ public final class TidemarkClient implements AutoCloseable {
     var deferred = new DeferredPartitions(client);
     PartitionedReader opened = PartitionedReader.open(client, logName, (reader, location) -> {
       if (Partitions.findIndex(location.name()).orElse(0) == 0 || Partitions.findIndex(logName).isPresent()) {
-        deferred.openFirst(location, () -> openPartition(reader, location, options));
+        deferred.openFirst(location, () -> openPartition(reader, location, options, Optional.empty()));
       } else {
-        deferred.openOrDefer(reader, location, found -> openPartition(reader, found, options));
+        deferred.openOrDefer(reader, location,
+            (found, precondition) -> openPartition(reader, found, options, precondition));
       }
     });
-    deferred.startRetries(opened, options.isFollowing(), partition -> openPartition(opened, partition, options));
+    deferred.startRetries(opened, options.isFollowing(),
+        (partition, precondition) -> openPartition(opened, partition, options, precondition));
     return opened;
   }
 
@@ -204,9 +207,10 @@ public final class TidemarkClient implements AutoCloseable {
     return addReader(LogReader.open(client, location, spec, consumerEpoch, null, memory, readers::remove));
   }
 
-  private ConsumerInfo openPartition(PartitionedReader reader, Response.LogLocation location, ReadOptions options) {
+  private ConsumerInfo openPartition(PartitionedReader reader, Response.LogLocation location, ReadOptions options,
+      Optional<Precondition> precondition) {
     LogConsumer consumer =
-        resumeConsumer(location, options.openConsumer(client, location), options, reader.getMemory());
+        resumeConsumer(location, options.openConsumer(client, location, precondition), options, reader.getMemory());
     reader.addConsumer(Partitions.findIndex(location.name()).orElse(0), consumer);
     return consumer.getInfo();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.AppendSession;
 import io.tidemark.client.ClientOptions;
+import io.tidemark.client.ConsumerEvictedException;
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.LogConsumer;
 import io.tidemark.client.LogReader;
@@ -98,6 +99,57 @@ class FiltersAndShardsTest {
       }
     }
     assertThat(admin.listConsumers(logName).get(0).checkpointOffset()).isEqualTo(RECORD_COUNT);
+  }
+
+  @Test
+  void readOfAShardedConsumerSkipsNoRecordOfAnEvictedShard() {
+    admin.updateSettings(logName, Map.of("snapshot-policy", "position"));
+    appendRecords(client, logName);
+    admin.registerConsumer(logName, ConsumerRegistration.fromFloor("indexer").withShardCount(2));
+    admin.checkpointConsumer(logName, "indexer:1", RECORD_COUNT);
+    admin.evictConsumer(logName, "indexer:0", "test");
+    assertThat(readOffsets(ReadOptions.fromCheckpoint("indexer"))).hasSize(RECORD_COUNT);
+
+    admin.trimLog(logName);
+
+    int leaderId = admin.getLogStatus(logName).leaderId();
+    assertThatThrownBy(() -> readOffsets(ReadOptions.fromCheckpoint("indexer").node(leaderId)))
+        .isInstanceOf(ConsumerEvictedException.class);
+  }
+
+  @Test
+  void instanceKeepsReadingWhileAFullLogRefusesItsCheckpoints() throws Exception {
+    admin.updateSettings(logName, Map.of("snapshot-policy", "position", "max-bytes", "4MiB"));
+    admin.registerConsumer(logName, ConsumerRegistration.fromFloor("audit"));
+    appendLargeRecords(100);
+    admin.registerConsumer(logName, ConsumerRegistration.fromEnd("indexer").withShardCount(1));
+    try (ShardedConsumer consumer = client.joinConsumer(logName, "indexer")) {
+      assertThatThrownBy(() -> appendLargeRecords(500)).hasMessageContaining("refuses appends");
+      assertThat(consumer.poll(TestCluster.TIMEOUT)).isNotEmpty();
+      assertThatThrownBy(() -> IntStream.range(0, 1000).forEach(index -> admin.registerConsumer(logName,
+          ConsumerRegistration.fromEnd("filler-" + index).withOwner("x".repeat(2000)))))
+          .hasMessageContaining("accepts only commands that can free space");
+
+      consumer.checkpoint();
+
+      assertThat(getCheckpointOffset("indexer:0")).isEqualTo(100);
+      admin.unregisterConsumer(logName, "audit");
+      TestCluster.waitUntil("the checkpoint is repeated", () -> {
+        consumer.checkpoint();
+        return getCheckpointOffset("indexer:0") > 100;
+      });
+    }
+  }
+
+  private void appendLargeRecords(int recordCount) {
+    try (AppendSession session = client.openSession(logName)) {
+      IntStream.range(0, recordCount).forEach(index -> session.append(null, new byte[10_000]));
+    }
+  }
+
+  private long getCheckpointOffset(String name) {
+    return admin.listConsumers(logName).stream().filter(consumer -> consumer.name().equals(name)).findFirst()
+        .orElseThrow().checkpointOffset();
   }
 
   @Test

@@ -13,4 +13,9 @@ import java.util.Optional;
  */
 public record Precondition(long leaderEpochId, long consumerEpoch, Optional<Long> settingsEpoch, boolean isForced) {
   public static final Precondition FORCED = new Precondition(0, 0, Optional.empty(), true);
+
+  /** Names no history and no settings. */
+  public static Precondition ofConsumerEpoch(long consumerEpoch) {
+    return new Precondition(0, consumerEpoch, Optional.empty(), false);
+  }
 }
