@@ -72,7 +72,7 @@ final class KafkaConnection implements RawFrameListener {
     this.context = context;
     this.socket = socket;
     loop = new ConnectionExecutor(socket);
-    waitingFrames = new WaitingFrames(context.resources().getRequestQuota(), () -> loop.execute(this::closeForMemory));
+    waitingFrames = new WaitingFrames(context.resources().getRequestQuota());
     authenticator = new Authenticator(context.security(), socket);
   }
 
@@ -88,8 +88,10 @@ final class KafkaConnection implements RawFrameListener {
 
   @Override
   public boolean acceptsFrame(int frameBytes) {
+    // A frame that held a reservation while the socket is not read would count as stalled.
     hasDeferredFrame = !(waitingFrames.isEmpty() && canStartRequest())
-        && waitingFrames.getSizeBytes() + frameBytes > MAX_WAITING_BYTES;
+        && (waitingFrames.getSizeBytes() + frameBytes > MAX_WAITING_BYTES || !hasCapacity()
+            || !getFrameQuota().hasUnreservedRoom());
     return !hasDeferredFrame;
   }
 
@@ -154,14 +156,15 @@ final class KafkaConnection implements RawFrameListener {
         && (isClosing() || waitingFrames.isEmpty() && openRequests.stream().noneMatch(OpenRequest::hasAcksZero))) {
       finishClosing(closeReason);
     }
-    if (!waitingFrames.updateReservation()) {
-      closeForMemory();
-    }
-    boolean hasCapacity = waitingFrames.getFrameCount() < MAX_WAITING_FRAMES || canReadBehindCommit();
+    boolean hasCapacity = hasCapacity();
     if (reading != hasCapacity || hasDeferredFrame) {
       reading = hasCapacity;
       socket.setReading(hasCapacity);
     }
+  }
+
+  private boolean hasCapacity() {
+    return waitingFrames.getFrameCount() < MAX_WAITING_FRAMES || canReadBehindCommit();
   }
 
   private boolean canReadBehindCommit() {
@@ -201,9 +204,9 @@ final class KafkaConnection implements RawFrameListener {
       case SASL_AUTHENTICATE -> authenticator.handleAuthenticate(request);
       default -> dispatchRequest(request);
     };
-    // The further requests of a throttled producer wait in its socket.
-    boolean isExclusive =
-        dispatcher == null || !dispatcher.allowsPipelining(request) || computeThrottleMillis(request) > 0;
+    // The further requests of a throttled producer wait in its socket, as do those for which there is no memory.
+    boolean isExclusive = dispatcher == null || !dispatcher.allowsPipelining(request)
+        || computeThrottleMillis(request) > 0 || getFrameQuota().isExhausted();
     if (request.getKey() == ApiKey.PRODUCE && dispatcher != null && !dispatcher.allowsPipelining(request)) {
       // The handler keeps the frame while it looks up a log or a producer, before a replica counts the batch.
       MemoryQuota.Reservation reservation = getFrameQuota().tryOverdraw(frame.writerIndex());
@@ -252,16 +255,6 @@ final class KafkaConnection implements RawFrameListener {
       default -> 0;
     };
     return Math.clamp(Math.ceilDiv(delayNanos, TimeUnit.MILLISECONDS.toNanos(1)), 0, Integer.MAX_VALUE);
-  }
-
-  private void closeForMemory() {
-    if (!closing && !waitingFrames.isEmpty()) {
-      LOGGER.warn("closing the Kafka {}: the node has no memory for its {} bytes of waiting requests", socket,
-          waitingFrames.getSizeBytes());
-      closeSocket();
-      waitingFrames.discardFrames(_ -> true);
-      waitingFrames.updateReservation();
-    }
   }
 
   private void closeSocket() {

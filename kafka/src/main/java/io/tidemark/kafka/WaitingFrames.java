@@ -5,23 +5,15 @@ import io.tidemark.transport.MemoryQuota;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
-/** The frames of one connection that wait for an earlier request, and their share of the node's memory. */
+/** The frames of one connection that wait for an earlier request; they count as unreserved memory. */
 final class WaitingFrames {
-  /** As much as the transport buffers for any connection without a reservation. */
-  private static final int MAX_UNRESERVED_BYTES = 32 << 10;
-
   private final Deque<ByteBuf> frames = new ArrayDeque<>();
   private final MemoryQuota quota;
-  private final Runnable onStalled;
   private long sizeBytes;
-  private MemoryQuota.@Nullable Reservation reservation;
 
-  /** {@code onStalled} runs on any thread if the frames keep memory for which other clients wait. */
-  WaitingFrames(MemoryQuota quota, Runnable onStalled) {
+  WaitingFrames(MemoryQuota quota) {
     this.quota = quota;
-    this.onStalled = onStalled;
   }
 
   boolean isEmpty() {
@@ -40,12 +32,14 @@ final class WaitingFrames {
   void addFrame(ByteBuf frame) {
     frames.add(frame);
     sizeBytes += frame.readableBytes();
+    quota.addUnreservedBytes(frame.readableBytes());
   }
 
   /** The caller releases the frame. */
   ByteBuf removeFirstFrame() {
     ByteBuf frame = frames.removeFirst();
     sizeBytes -= frame.readableBytes();
+    quota.addUnreservedBytes(-frame.readableBytes());
     return frame;
   }
 
@@ -58,21 +52,5 @@ final class WaitingFrames {
         addFrame(frame);
       }
     }
-  }
-
-  /** Counts the present frames in the quota. Returns false if it has no room for them. */
-  boolean updateReservation() {
-    if (reservation != null && reservation.getSizeBytes() != sizeBytes) {
-      reservation.close();
-      reservation = null;
-    }
-    if (reservation == null && sizeBytes > MAX_UNRESERVED_BYTES) {
-      reservation = quota.tryOverdraw(sizeBytes);
-      if (reservation == null) {
-        return false;
-      }
-      reservation.watchProgress(() -> 0, onStalled);
-    }
-    return true;
   }
 }

@@ -91,12 +91,19 @@ public final class MemoryQuota {
     return reservation;
   }
 
-  /**
-   * Counts the buffers that hold the beginnings of frames, which have no reservation yet. Returns whether all of them
-   * are within four times the capacity, beyond which allocations are about to fail.
-   */
-  public boolean addUnreservedBytes(long deltaBytes) {
-    return unreservedBytes.addAndGet(deltaBytes) / 8 <= classCapacityBytes;
+  /** Counts buffers of frames that have no reservation yet. */
+  public void addUnreservedBytes(long deltaBytes) {
+    unreservedBytes.addAndGet(deltaBytes);
+  }
+
+  /** Returns whether the buffers without a reservation are within the capacity. */
+  public boolean hasUnreservedRoom() {
+    return unreservedBytes.get() / 2 < classCapacityBytes;
+  }
+
+  /** Returns whether a small reservation would have to wait. */
+  public synchronized boolean isExhausted() {
+    return small.usedBytes >= classCapacityBytes;
   }
 
   /** Returns whether half of the capacity for small or for large reservations is used, so that none should be idle. */

@@ -8,13 +8,17 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Reserves the memory of a large incoming frame once its first part has arrived, and stops reading until that is
- * granted. A frame is reserved whole, so frames cannot wait for each other. Used on the connection's event loop.
+ * granted. A frame is reserved whole, so frames cannot wait for each other. While the unreserved buffers of all
+ * connections exceed their limit, a frame is reserved as soon as its size is known, so that it waits in its socket.
+ * Used on the connection's event loop.
  */
 final class FrameAdmission {
   /** A frame is buffered without a reservation until this much of it has arrived. */
   static final int MAX_UNRESERVED_BYTES = 32 << 10;
-  /** Commands and small batches fit, so a flood of large frames does not disconnect their senders. */
+  /** Commands and small batches fit, so a flood of large frames does not delay their senders. */
   private static final int MAX_UNCHECKED_BYTES = 8 << 10;
+  private static final int CONTENDED_READ_BYTES = 16 << 10;
+  private static final int MIN_READ_BYTES = 1 << 10;
 
   private final Supplier<@Nullable MemoryQuota> getQuota;
   private final IntPredicate acceptsFrame;
@@ -42,7 +46,8 @@ final class FrameAdmission {
     if (quota == null) {
       return true;
     }
-    if (reservation == null && arrivedBytes >= MAX_UNRESERVED_BYTES) {
+    if (reservation == null && (arrivedBytes >= MAX_UNRESERVED_BYTES
+        || frameBytes > MAX_UNCHECKED_BYTES && !quota.hasUnreservedRoom())) {
       if (!acceptsFrame.test(frameBytes)) {
         deferredFrameBytes = frameBytes;
         onWaitingChanged.run();
@@ -67,26 +72,23 @@ final class FrameAdmission {
     }
   }
 
-  /**
-   * Counts the buffer of a frame that is not admitted, or 0 once it is. While those of all connections exceed their
-   * limit, a connection that needs a larger one is closed.
-   */
+  /** Counts the buffer of a frame that is not admitted, or 0 once it is. */
   void setUnreservedBytes(int sizeBytes) {
     MemoryQuota quota = unreservedBytes == 0 ? getQuota.get() : chargedQuota;
     if (quota != null && sizeBytes != unreservedBytes) {
-      boolean hasRoom = quota.addUnreservedBytes(sizeBytes - unreservedBytes);
+      quota.addUnreservedBytes(sizeBytes - unreservedBytes);
       chargedQuota = quota;
       unreservedBytes = sizeBytes;
-      if (!hasRoom && sizeBytes > MAX_UNCHECKED_BYTES) {
-        onStalled.run();
-      }
     }
   }
 
-  /** Returns whether the next read should be small, because its frame would have to wait with all that was read. */
-  boolean mustLimitRead() {
+  /** Returns the limit of the next read, whose frame may have to wait with all that was read. */
+  int getMaxReadBytes() {
     MemoryQuota quota = reservation != null && reservation.isGranted() ? null : getQuota.get();
-    return quota != null && quota.hasWaiters();
+    if (quota == null) {
+      return Integer.MAX_VALUE;
+    }
+    return !quota.hasUnreservedRoom() ? MIN_READ_BYTES : quota.hasWaiters() ? CONTENDED_READ_BYTES : Integer.MAX_VALUE;
   }
 
   /** Returns whether the socket must not be read. */

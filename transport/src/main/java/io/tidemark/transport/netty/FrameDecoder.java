@@ -115,7 +115,7 @@ final class FrameDecoder {
     boolean isAdmitted = admission.admitFrame(frameLength, arrivedBytes);
     int capacity = Math.min(frameLength, isAdmitted
         ? Math.max(MAX_INITIAL_FRAME_BUFFER_BYTES, arrivedBytes * GROWTH_FACTOR)
-        : Math.max(MIN_FRAME_BUFFER_BYTES, 2 * arrivedBytes));
+        : Math.max(MIN_FRAME_BUFFER_BYTES, arrivedBytes + (admission.isWaiting() ? arrivedBytes / 4 : arrivedBytes)));
     admission.setUnreservedBytes(isAdmitted ? 0 : capacity);
     return capacity;
   }

@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +22,12 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
   private static final int MAX_READS_PER_ITERATION = 4;
 
   private final Supplier<@Nullable ByteBuf> partialFrames;
-  private final BooleanSupplier mustLimitRead;
+  private final IntSupplier maxReadBytes;
 
-  ReadBufferAllocator(Supplier<@Nullable ByteBuf> partialFrames, BooleanSupplier mustLimitRead) {
+  ReadBufferAllocator(Supplier<@Nullable ByteBuf> partialFrames, IntSupplier maxReadBytes) {
     super(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES);
     this.partialFrames = partialFrames;
-    this.mustLimitRead = mustLimitRead;
+    this.maxReadBytes = maxReadBytes;
     maxMessagesPerRead(MAX_READS_PER_ITERATION);
   }
 
@@ -47,8 +47,8 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
       if (partialFrame != null) {
         return partialFrame;
       }
-      return guess() > INITIAL_READ_BYTES && mustLimitRead.getAsBoolean() ? allocator.ioBuffer(INITIAL_READ_BYTES)
-          : super.allocate(allocator);
+      int limitBytes = maxReadBytes.getAsInt();
+      return guess() > limitBytes ? allocator.ioBuffer(limitBytes) : super.allocate(allocator);
     }
 
     @Override

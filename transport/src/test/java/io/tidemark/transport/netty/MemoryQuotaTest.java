@@ -95,33 +95,45 @@ class MemoryQuotaTest {
   }
 
   @Test
-  void closesConnectionsOnceTheBeginningsOfFramesExceedTheirLimit() {
-    MemoryQuota smallQuota = new MemoryQuota(MIB / 4, loop);
+  void leavesFramesInTheirSocketsOnceTheirBeginningsExceedTheLimit() {
+    MemoryQuota smallQuota = new MemoryQuota(MIB, loop);
+    Reservation holder = smallQuota.reserve(MIB);
     AtomicInteger closedCount = new AtomicInteger();
+    List<FrameAdmission> admissions = new ArrayList<>();
     List<FrameDecoder> decoders = new ArrayList<>();
-    for (int index = 0; index < 40; index++) {
-      decoders.add(
-          createDecoder(
-              new FrameAdmission(() -> smallQuota, frameBytes -> true, () -> {}, closedCount::incrementAndGet)));
-      decoders.get(index).decodeInput(Unpooled.wrappedBuffer(TestFrames.encodeFrame(1, MIB)).writerIndex(16 << 10));
+    int readBytes = 0;
+    for (int index = 0; index < 500; index++) {
+      var admission = new FrameAdmission(() -> smallQuota, frameBytes -> true, () -> {}, closedCount::incrementAndGet);
+      admissions.add(admission);
+      decoders.add(createDecoder(admission));
+      for (ByteBuf frame = Unpooled.wrappedBuffer(TestFrames.encodeFrame(1, MIB)); !admission.isWaiting();) {
+        ByteBuf input = frame.readRetainedSlice(Math.min(16 << 10, admission.getMaxReadBytes()));
+        readBytes += input.readableBytes();
+        decoders.get(index).decodeInput(input);
+      }
     }
 
-    assertThat(closedCount).as("buffers of 32 KiB beyond 1 MiB").hasValue(8);
-    decoders.forEach(FrameDecoder::releasePartialFrame);
-    assertThat(smallQuota.addUnreservedBytes(MIB)).isTrue();
+    assertThat(closedCount).hasValue(0);
+    assertThat(readBytes).as("the limit, and 1 KiB per connection").isLessThan(MIB + (500 << 10));
+    holder.close();
+    for (int index = 0; index < 500; index++) {
+      assertThat(admissions.get(index).isWaiting()).isFalse();
+      decoders.get(index).releasePartialFrame();
+    }
+    assertThat(smallQuota.hasUnreservedRoom()).isTrue();
   }
 
   @Test
   void limitsReadsOnlyWhileOtherFramesWait() {
     FrameAdmission admission = createAdmission();
     Reservation holder = quota.reserve(16 * MIB);
-    assertThat(admission.mustLimitRead()).isFalse();
+    assertThat(admission.getMaxReadBytes()).isEqualTo(Integer.MAX_VALUE);
 
     quota.reserve(3 * MIB);
-    assertThat(admission.mustLimitRead()).isTrue();
+    assertThat(admission.getMaxReadBytes()).isEqualTo(16 << 10);
 
     holder.close();
-    assertThat(admission.mustLimitRead()).isFalse();
+    assertThat(admission.getMaxReadBytes()).isEqualTo(Integer.MAX_VALUE);
   }
 
   private FrameAdmission createAdmission() {
