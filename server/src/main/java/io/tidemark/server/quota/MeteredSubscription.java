@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.message.ThrottleNotices;
 import io.tidemark.protocol.model.Quota;
 import io.tidemark.server.runtime.ForwardingPolicy;
+import io.tidemark.server.runtime.ReadMeter;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 import io.tidemark.transport.EventLoop;
@@ -25,7 +26,7 @@ import java.util.function.Consumer;
  * slices as the quota allows, so a throttled reader holds no records in memory. {@link #send} may be called from any
  * thread; the other state belongs to the connection's loop.
  */
-final class MeteredSubscription implements Connection, ForwardingPolicy {
+final class MeteredSubscription implements Connection, ForwardingPolicy, ReadMeter {
   /** All subscriptions of a user together hold the credit for a tenth of a second. */
   private static final int SLICES_PER_SECOND = 10;
   /** Any credit lets a whole batch pass. Beyond a debt of this duration, no subscription of the user keeps any. */
@@ -38,6 +39,8 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
   private final Consumer<MeteredSubscription> onEnded;
   private final Throttle throttle;
   private final AtomicLong sentBytes = new AtomicLong();
+  /** Charged, and not sent yet. */
+  private final AtomicLong prepaidBytes = new AtomicLong();
   /** The total credit that the reader has given. */
   private long offeredBytes;
   /** The part of {@code offeredBytes} that the source has. */
@@ -86,6 +89,19 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
   }
 
   @Override
+  public boolean tryPrepay(long sizeBytes) {
+    if (!usage.getReads().isLimited()) {
+      return true;
+    }
+    if (!usage.getReads().tryCharge(sizeBytes, MAX_DEBT_NANOS)) {
+      scheduleAdjustment();
+      return false;
+    }
+    prepaidBytes.addAndGet(sizeBytes);
+    return true;
+  }
+
+  @Override
   public void send(long id, Message message, List<ByteBuf> payload) {
     boolean isLimited = usage.getReads().isLimited();
     Message sent = message;
@@ -95,7 +111,10 @@ final class MeteredSubscription implements Connection, ForwardingPolicy {
         sizeBytes += buffer.readableBytes();
       }
       sentBytes.addAndGet(sizeBytes);
-      usage.getReads().recordTransfer(sizeBytes);
+      long paidBytes = Math.min(sizeBytes, prepaidBytes.getAndAccumulate(sizeBytes,
+          (prepaid, used) -> Math.max(0, prepaid - used)));
+      usage.getReads().countTransfer(paidBytes);
+      usage.getReads().recordTransfer(sizeBytes - paidBytes);
       // A reader answers congestion by reading from further replicas.
       sent = isLimited ? records.withoutCongestion() : records;
     } else if (message instanceof ReadResponse.Subscribed) {

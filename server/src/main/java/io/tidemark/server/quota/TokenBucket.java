@@ -84,6 +84,15 @@ public final class TokenBucket {
     transferredBytes.add(sizeBytes);
   }
 
+  /** Charges {@code sizeBytes} unless the debt exceeds {@code maxDebtNanos}. */
+  synchronized boolean tryCharge(long sizeBytes, long maxDebtNanos) {
+    if (computeDelayNanos() > maxDebtNanos) {
+      return false;
+    }
+    chargeBytes(sizeBytes);
+    return true;
+  }
+
   /** Returns the charge of a transfer that did not happen. */
   synchronized void refundBytes(long sizeBytes) {
     balanceBytes += sizeBytes;

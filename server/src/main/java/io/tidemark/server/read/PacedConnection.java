@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.util.NetUtil;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.server.runtime.ReadMeter;
 import io.tidemark.server.runtime.ReaderEgress;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
@@ -14,7 +15,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** One subscription's view of its connection, whose records wait for the node's {@link ReaderEgress}. */
-public final class PacedConnection implements Connection {
+public final class PacedConnection implements Connection, ReadMeter {
   /** A turn covers several small frames, since it takes two handoffs between threads. */
   private static final int MAX_TURN_BYTES = 1 << 20;
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
@@ -37,6 +38,11 @@ public final class PacedConnection implements Connection {
     nextSampleNanos = connection.getEventLoop().getNanoTime();
     InetAddress peer = NetUtil.createInetAddressFromIpAddressString(connection.getPeerHost());
     usesNetwork = peer != null && !peer.isLoopbackAddress();
+  }
+
+  @Override
+  public boolean tryPrepay(long sizeBytes) {
+    return ReadMeter.admitRecords(connection, sizeBytes);
   }
 
   @Override

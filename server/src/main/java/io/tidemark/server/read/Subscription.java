@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.stripe.Slots;
+import io.tidemark.server.runtime.ReadMeter;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
@@ -282,7 +283,8 @@ public final class Subscription {
 
   /** Takes over {@code reservation}, which lasts until the last of the chunks has left the node. */
   private void sendChunks(List<RecordChunk> chunks, ReadResponse.Records header, MemoryQuota.Reservation reservation) {
-    if (chunks.isEmpty()) {
+    // A filtered message is charged once its size is known.
+    if (chunks.isEmpty() || !ReadMeter.admitRecords(connection, filteredSender == null ? sumBytes(chunks) : 0)) {
       reservation.close();
       return;
     }

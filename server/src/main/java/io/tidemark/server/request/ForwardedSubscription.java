@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.loop.EventLoopContext;
+import io.tidemark.server.runtime.ReadMeter;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.MemoryQuota;
@@ -124,6 +125,9 @@ final class ForwardedSubscription implements SubscriptionListener {
       return false;
     }
     reservation = readQuota.tryOverdraw(sizeBytes);
+    if (reservation != null && !ReadMeter.admitRecords(connection, sizeBytes)) {
+      releaseReservation();
+    }
     if (reservation == null) {
       loop.eventLoop().schedule(QUOTA_RETRY_NANOS, onCapacity);
     }

@@ -119,6 +119,25 @@ class QuotaTest extends Scenario {
   }
 
   @Test
+  void sendsOneOfManyLargeBatchesThatBecomeVisibleTogether() {
+    setQuota(Quota.UNLIMITED, RATE);
+    SimulatedClient user = connectUser();
+    for (int count = 0; count < 6; count++) {
+      user.readRecords(log, new SubscriptionSpec(0, true, false, nodeB.getNodeId(), "", TIMEOUT));
+    }
+    cluster.runFor(ofSeconds(2));
+    AtomicInteger deliveredCount = new AtomicInteger();
+    cluster.getNetwork().addObserver(frame -> deliveredCount.addAndGet(frame.message() instanceof ReadResponse.Records
+        && frame.receiverId() == user.getHostId() ? 1 : 0));
+
+    cluster.awaitResult(cluster.awaitResult(client.openSession(log, "")).append(RECORD.repeat(40)));
+    cluster.runFor(ofSeconds(1));
+
+    assertThat(deliveredCount).hasValue(1);
+    cluster.runUntil("all batches", () -> deliveredCount.get() == 6, ofSeconds(30));
+  }
+
+  @Test
   void failsASessionThatDoesNotWaitForItsQuota() {
     setQuota(25, Quota.UNLIMITED);
     List<CompletableFuture<Long>> appends = appendRecords(cluster.createClient(
@@ -159,6 +178,22 @@ class QuotaTest extends Scenario {
 
     assertThat(appends.stream().map(appended -> appended.join().intValue()))
         .containsExactlyElementsOf(IntStream.range(0, 200).boxed().toList());
+  }
+
+  @Test
+  void keepsTheDebtOfAUserOnEachNodeAcrossChangesOfLeader() {
+    setQuota(RATE, Quota.UNLIMITED);
+    var session = cluster.awaitResult(connectUser().openSession(log, ""));
+    cluster.awaitResult(session.append(RECORD.repeat(200)));
+    transferLeadership(nodeB);
+    cluster.awaitResult(session.append(RECORD.repeat(200)));
+    CompletableFuture<Long> third = session.append(RECORD);
+
+    transferLeadership(nodeA);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(third).isNotDone();
+    cluster.awaitResult(third);
   }
 
   @Test
