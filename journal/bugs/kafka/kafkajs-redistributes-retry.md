@@ -1,20 +1,29 @@
 # kafkajs stored records without a key twice
 
-**Found by** an independent model-run test of the Kafka clients.
+**Found by** independent model-run tests of the Kafka clients.
 
-**How it showed.** After one transfer of a partition's leadership, records were in two partitions, and later sends failed with error 87.
+**How it showed.** After a transfer of a partition's leadership, a stalled link, or the loss of a broker during slow flushes, records were in two partitions, and later sends failed with error 87.
 
 **Cause.** If one partition of a request fails, kafkajs resets the sequences of all, and runs its round-robin partitioner again for the retry.
 
-**Fix.** `BatchRetrier` repeats a partition's batch for up to 10 s, so that a transfer or a short election fails no request. For any other retry, `RedistributionGuard` compares the request's
-records with the producer's last batch in each partition, and answers with a retriable error until the rotation returns to that assignment.
+**Fix.** `ClaimedTopic` takes a claim on the producer from every partition's leader, which from then on refuses the batches of earlier claims. It then confirms each claim behind
+the admitted batches, and compares the request with the producer's last batch there. A conflict gets a retriable error until the client shows a later sequence in that partition, or returns to
+that assignment. The next Metadata response names a leader only for the partition in doubt, so that this takes one retry instead of a rotation.
 
-**Failed attempts.** Two versions of the guard stored duplicates under pauses of the broker. The first took a quick answer for an acknowledgement, although the request had waited behind
-another and was abandoned. The second doubted only the partitions of its own connection's last request, but kafkajs returns to an earlier connection with a retry from another.
+An equal value on the same connection is a new send if kafkajs has dated it less than 1 s after the previous one, which no timeout does. Otherwise it is checked, since nothing tells a
+server that its response arrived in time. A request that is older than the producer's stored records may have been abandoned, and waits until its client asks for Metadata.
 
-A third compared only keyless records, and so let one be added to a stored keyed batch, after which that partition refused the producer for good.
+**Failed attempts.**
 
-**Cost.** A repeated keyless value on a new connection looks like a retry, and took 31 s with 32 partitions. One query per partition after a failure, an idle time or a new connection, and the send then needs every partition's majority. It needs format 4. An attempt that the network delays past its
-successful retry, or a response that it delays past the client's timeout, is not detected.
+- Guards that judged by the broker's own timing took an abandoned request for an acknowledged one, and missed a retry that returned to an earlier connection.
+- Comparing only keyless records let one be added to a stored keyed batch, after which that partition refused the producer for good.
+- Holding a doubtful batch for 10 s failed under a longer stall. Reading only the applied state missed a batch that was not yet committed.
+- Not built: a second broker id below 0, which would keep all other partitions out of the rotation. kafkajs then sends to two brokers, and repeats the batches of one that has answered.
 
-**Test.** `ChangedRetryTest`, `ForwardingTest.repeatsThePartitionsBatchOfAClientWithoutASoftwareNameDuringAnElection`.
+**Cost.** Each batch of such a client for a partitioned log is decoded and hashed once more. A check takes three requests per partition, and needs every partition's majority. After a probe, kafkajs sends
+all records without a key to one partition until its next Metadata request, at most five minutes later. An equal value for another fixed partition takes two retries. The retry of a partly stored send can take one
+attempt per partition. It needs format 4.
+
+**Not covered.** The comparison needs the producer's last batch, so it misses one that was cut before the retry.
+
+**Test.** `ChangedRetryTest`, `ProducerClaimsTest`, and the scripts `kafkajs-delayed-request-stores-twice` and `kafkajs-equal-records-stall`.

@@ -14,6 +14,8 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -125,6 +127,67 @@ class ChangedRetryTest {
   }
 
   @Test
+  void refusesARetryAfterAResponseThatArrivedTooLate() {
+    String topic = createTopic("late");
+    assertThat(sendRecordAt(10_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+
+    assertThat(sendRecordAt(12_300, topic, 1, 0, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(listLedPartitions(topic)).containsExactly(0);
+    assertThat(sendRecordAt(12_600, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+    assertThat(listLedPartitions(topic)).containsExactly(0, 1, 2);
+    assertThat(listEndOffsets(topic)).containsExactly(1L, 0L, 0L);
+  }
+
+  @Test
+  void probesOnlyTheLatestOfManyEqualRecords() throws IOException {
+    String topic = createTopic("probed");
+    for (int index = 0; index < 3; index++) {
+      assertThat(sendRecordAt(10_000 + index, topic, index, 0, "a")).isEqualTo(Errors.NONE);
+    }
+    reconnect();
+
+    assertThat(sendRecordAt(20_000, topic, 0, 1, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(listLedPartitions(topic)).containsExactly(2);
+    assertThat(sendRecordAt(20_300, topic, 2, 1, "a")).isEqualTo(Errors.NONE);
+    assertThat(listEndOffsets(topic)).containsExactly(1L, 1L, 2L);
+  }
+
+  @Test
+  void storesAnEqualRecordWhosePartitionDoesNotChange() {
+    String topic = createTopic("fixed");
+    assertThat(sendRecordAt(10_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+
+    assertThat(IntStream.range(0, 3).mapToObj(attempt -> sendRecordAt(20_000 + attempt, topic, 1, 0, "a")))
+        .containsExactly(Errors.NOT_LEADER_OR_FOLLOWER, Errors.NOT_LEADER_OR_FOLLOWER, Errors.NONE);
+  }
+
+  @Test
+  void fencesAnAttemptThatArrivesAfterItsRetryOnAnotherConnection() throws IOException {
+    String topic = createTopic("fenced");
+    assertThat(sendRecordAt(10_000, topic, 2, 0, "first")).isEqualTo(Errors.NONE);
+    WireClient earlier = client;
+    client = cluster.connectTo(1);
+    assertThat(sendRecordAt(12_400, topic, 1, 0, "a")).isEqualTo(Errors.NONE);
+    assertThat(sendRecordAt(12_500, topic, 1, 1, "b")).isEqualTo(Errors.NONE);
+    client.close();
+    client = earlier;
+
+    assertThat(sendRecordAt(10_100, topic, 0, 0, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(listEndOffsets(topic)).containsExactly(0L, 2L, 1L);
+  }
+
+  @Test
+  void storesAnOlderRecordOnceItsClientHasAskedForMetadata() throws IOException {
+    String topic = createTopic("older");
+    assertThat(sendRecordAt(20_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+    reconnect();
+
+    assertThat(sendRecordAt(10_000, topic, 1, 0, "b")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    listLedPartitions(topic);
+    assertThat(sendRecordAt(10_000, topic, 2, 0, "b")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void storesOnlyTheNewRecordsOfARegroupedRetry() {
     String log = cluster.createLog(0);
     assertThat(sendAsSarama(log, 0, "a", "b")).isEqualTo(Errors.NONE);
@@ -146,8 +209,20 @@ class ChangedRetryTest {
     assertThat(values).containsExactly("a", "b", "c", "d", "e", "f");
   }
 
+  @Test
+  void confirmsNoBatchOfSaramaByItsSequenceAlone() {
+    String log = cluster.createLog(0);
+    for (int sequence = 0; sequence < 10; sequence++) {
+      assertThat(sendAsSarama(log, sequence, "value-" + sequence)).isEqualTo(Errors.NONE);
+    }
+
+    assertThat(sendAsSarama(log, 0, "marker", "new")).isEqualTo(Errors.INVALID_RECORD);
+    assertThat(sendAsSarama(log, 10, "next")).isEqualTo(Errors.NONE);
+  }
+
   private String createTopic(String name) {
     cluster.getAdmin().createPartitionedLog(name, 3, Map.of("max-bytes", "16MiB"));
+    repeatUntil(() -> listLedPartitions(name), indexes -> indexes.size() == 3);
     return name;
   }
 
@@ -161,7 +236,11 @@ class ChangedRetryTest {
   }
 
   private ProduceRequestData createRequest(String topic, int partitionIndex, int sequence, String value) {
-    ProduceRequestData request = createProduce(topic, createBatch(producerId, 0, sequence, value));
+    return createRequest(topic, partitionIndex, createBatch(producerId, 0, sequence, value));
+  }
+
+  private static ProduceRequestData createRequest(String topic, int partitionIndex, MemoryRecords batch) {
+    ProduceRequestData request = createProduce(topic, batch);
     request.topicData().iterator().next().partitionData().getFirst().setIndex(partitionIndex);
     return request;
   }
@@ -169,6 +248,19 @@ class ChangedRetryTest {
   private Errors sendRecord(String topic, int partitionIndex, int sequence, String value) {
     ProduceResponseData response = client.call(createRequest(topic, partitionIndex, sequence, value));
     return Errors.forCode(getPartition(response).errorCode());
+  }
+
+  private Errors sendRecordAt(long timestamp, String topic, int partitionIndex, int sequence, String value) {
+    ProduceResponseData response = client
+        .call(createRequest(topic, partitionIndex, Requests.createBatchAt(timestamp, producerId, 0, sequence, value)));
+    return Errors.forCode(getPartition(response).errorCode());
+  }
+
+  private List<Integer> listLedPartitions(String topic) {
+    MetadataResponseData response = client.call(
+        new MetadataRequestData().setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic))));
+    return response.topics().find(topic).partitions().stream().filter(partition -> partition.leaderId() >= 0)
+        .map(MetadataResponseData.MetadataResponsePartition::partitionIndex).toList();
   }
 
   private void storeRecord(String topic, int partitionIndex, int sequence, String value) {

@@ -23,6 +23,7 @@ import io.tidemark.core.watermark.LocalFloor;
 import io.tidemark.core.watermark.Watermarks;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
@@ -32,6 +33,7 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -136,6 +138,31 @@ public final class Replica {
       if (!host.isCoalescing() || current.isRoundDue(true)) {
         host.requestDrain();
       }
+    }
+  }
+
+  /** Answers the request, or refuses it if this replica does not lead. */
+  public void claimProducer(LogRequest.ClaimProducer request, Consumer<Response> onResponse) {
+    Sequencer current = updateSequencer();
+    long producerId = request.producerId();
+    if (current == null) {
+      onResponse.accept(createNotLeaderFailure());
+    } else if (request.claimId() == 0) {
+      long claimId = current.getClaims().issueClaim(producerId, host.getNanoTime());
+      onResponse.accept(new SessionResponse.ProducerClaimed(claimId));
+    } else {
+      // A deposed leader would confirm a claim that its successor has replaced.
+      var claim = new LogRequest.ProducerClaim(request.claimId(), Long.MAX_VALUE);
+      raft.addReadBarrier(hasPassed -> {
+        if (!hasPassed || !current.getLeader().equals(raft.getLeader())) {
+          onResponse.accept(createNotLeaderFailure());
+          return;
+        }
+        current.respondAfterEarlierEntries(Response.DONE, response -> onResponse.accept(response instanceof Failure
+            ? response
+            : current.getClaims().checkClaim(producerId, claim, host.getNanoTime()).isPresent()
+                ? new SessionResponse.ProducerClaimed(0) : describeProducer(producerId).toResponse()));
+      });
     }
   }
 

@@ -68,6 +68,7 @@ final class Sequencer {
   private final LogState state;
   private final ConditionChecker conditions;
   private final StateMemory stateMemory;
+  private final ProducerClaims claims;
   private final ReplicaHost host;
   private final Consumer<Proposal> onRepropose;
   private final ProposalQueue queue = new ProposalQueue();
@@ -101,10 +102,15 @@ final class Sequencer {
     this.raft = raft;
     this.state = state;
     this.conditions = conditions;
+    claims = new ProducerClaims(raft.getTerm());
   }
 
   Leader getLeader() {
     return leader;
+  }
+
+  ProducerClaims getClaims() {
+    return claims;
   }
 
   void addProposal(Proposal proposal) {
@@ -225,6 +231,12 @@ final class Sequencer {
           "session " + append.sessionId() + " is newer than this leader's log; another node may lead by now"));
       return;
     }
+    Optional<Failure> claimFailure =
+        batch.claim().flatMap(claim -> claims.checkClaim(~append.sessionId(), claim, host.getNanoTime()));
+    if (claimFailure.isPresent()) {
+      refuse(batch, claimFailure.get());
+      return;
+    }
     ProducerHeader header = ProducerHeader.readHeader(batch.bytes(), batch.bytes().readerIndex());
     // A node that reads only format 1 does not store producer epochs.
     Response answer = append.sessionId() < 0 && header.producerId() >= 0 && header.epoch() > 0
@@ -295,7 +307,7 @@ final class Sequencer {
     }
   }
 
-  private void respondAfterEarlierEntries(Response answer, Consumer<Response> onResponse) {
+  void respondAfterEarlierEntries(Response answer, Consumer<Response> onResponse) {
     long index = leader.getTail().getIndex() + (hasOpenEntry() ? 1 : 0);
     if (index <= raft.getWatermarks().getVisible().getIndex()) {
       onResponse.accept(answer);
@@ -418,7 +430,7 @@ final class Sequencer {
     if (request != null) {
       Optional<Response> answer = state.findCachedResponse(request).or(() -> state.getRetention()
           .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()))
-          .or(() -> stateMemory.admitCommand(request, raft.getMembership().voters().size()));
+          .or(() -> stateMemory.admitCommand(request, control.getSize(), raft.getMembership().voters().size()));
       if (answer.isPresent()) {
         refuse(control, addLeaderEpochId(request, answer.get()));
         return;

@@ -1,11 +1,15 @@
 package io.tidemark.core.replica;
 
 import io.tidemark.core.consensus.StateBudget;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.ConsumerMemory;
+import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.session.StateCounts;
 import io.tidemark.core.state.LogState;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Units;
+import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.SessionCommand;
@@ -19,18 +23,23 @@ import java.util.Optional;
  *
  * <p>
  * A log within its equal share is never restricted. While the node exceeds its budget, the other logs forget what only
- * serves late retries. At twice the budget they also expire what may be in use, and refuse what cannot expire.
+ * serves late retries. At twice the budget they also expire Kafka producers, which never close, and refuse any
+ * other growth.
  */
 final class StateMemory {
   /** Per log, whatever the node's budget: the whole windows of 256 sessions in which every condition is refused. */
   static final int MAX_REFUSAL_COUNT = 1 << 19;
   static final long MEASUREMENT_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  /** An answer can repeat any text of its command, so only a command up to this size is never refused for it. */
+  private static final int MAX_SMALL_COMMAND_BYTES = 256;
+  /** Several times what the compressed answers to ordinary commands take. */
+  private static final int MAX_SMALL_ANSWERS_BYTES = 64 << 10;
 
   /** The components of {@link StateCounts}, in their order. */
   private enum Kind {
-    REFUSAL(40, 256), REPLACED_SESSION(700, 16), ANONYMOUS_SESSION(700, 16), PRODUCER(400, 16), ANSWER(0, 16);
+    REFUSAL(40, 256), REPLACED_SESSION(700, 16), PRODUCER(400, 16);
 
-    /** Per element; 0 if the elements are measured. */
+    /** Per element. */
     final int heapBytes;
     final int minCount;
 
@@ -43,9 +52,7 @@ final class StateMemory {
       return switch (this) {
         case REFUSAL -> counts.refusalCount();
         case REPLACED_SESSION -> counts.replacedSessionCount();
-        case ANONYMOUS_SESSION -> counts.anonymousSessionCount();
         case PRODUCER -> counts.producerCount();
-        case ANSWER -> counts.answerCount();
       };
     }
 
@@ -57,7 +64,7 @@ final class StateMemory {
 
   private final LogState state;
   private final StateBudget budget;
-  private StateCounts counts = new StateCounts(0, 0, 0, 0, 0);
+  private StateCounts counts = new StateCounts(0, 0, 0);
   private long measuredBytes;
   private long measuredIndex = -1;
   private long measuredNanos;
@@ -83,7 +90,7 @@ final class StateMemory {
     long previousBytes = measuredBytes + admittedBytes;
     counts = state.countExpirable();
     measuredBytes = state.getSessions().estimateSessionBytes() + ConsumerMemory.estimateUsedBytes(state.getRetention())
-        + estimateBytes(Kind.REFUSAL) + estimateBytes(Kind.PRODUCER) + estimateBytes(Kind.ANSWER);
+        + estimateBytes(Kind.REFUSAL) + estimateBytes(Kind.PRODUCER) + state.getAnswerBytes();
     measuredIndex = appliedIndex;
     measuredNanos = nowNanos;
     admittedBytes = 0;
@@ -100,18 +107,28 @@ final class StateMemory {
       limitsIndex = index;
     }
     return halved.map(kind -> new StateCounts(Kind.REFUSAL.chooseLimit(kind, counts),
-        Kind.REPLACED_SESSION.chooseLimit(kind, counts), Kind.ANONYMOUS_SESSION.chooseLimit(kind, counts),
-        Kind.PRODUCER.chooseLimit(kind, counts), Kind.ANSWER.chooseLimit(kind, counts)));
+        Kind.REPLACED_SESSION.chooseLimit(kind, counts), Kind.PRODUCER.chooseLimit(kind, counts)));
   }
 
   /**
-   * Returns the refusal of a command that adds a session name, consumers or a manifest for which the node has no room.
-   * Otherwise it counts them at once, {@code voterCount} times, because other leaders admit commands meanwhile.
+   * Returns the refusal of a command that adds a session, consumers, a manifest or a large answer for which the node
+   * has no room. Otherwise it counts them at once, {@code voterCount} times, because other leaders admit commands
+   * meanwhile.
    */
-  Optional<Failure> admitCommand(LogRequest.Control request, int voterCount) {
+  Optional<Failure> admitCommand(LogRequest.Control request, int commandBytes, int voterCount) {
+    if (request.logId() == LogDescriptor.METADATA_LOG_ID) {
+      return Optional.empty(); // Deleting a log needs a session of the metadata log.
+    }
+    if (state.getRetention().getDecisions().hasBacklog() && mayAddDecision(request.command())) {
+      return Optional.of(Failure.of(ErrorCode.OVERLOADED, "the log has " + DecisionLog.MAX_UNSEALED_COUNT
+          + " or more decision records that are not stored in pages yet; retry the command"));
+    }
     long addedBytes = request.command() instanceof SessionCommand.OpenSession(String name)
         ? state.getSessions().estimateNameBytes(name, request.actor())
         : ConsumerMemory.estimateAddedBytes(state.getRetention(), request.command());
+    if (commandBytes > MAX_SMALL_COMMAND_BYTES && state.getAnswerBytes() > MAX_SMALL_ANSWERS_BYTES) {
+      addedBytes += commandBytes;
+    }
     if (addedBytes == 0) {
       return Optional.empty();
     }
@@ -120,11 +137,12 @@ final class StateMemory {
       budget.addUsage(addedBytes * voterCount, 0);
       return Optional.empty();
     }
-    return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the leader's node has no memory for more session names,"
-        + " consumers, snapshots or commit metadata of this log, whose state takes " + Units.formatSize(measuredBytes)
-        + " of "
-        + Units.formatSize(budget.getUsedBytes()) + " for all logs. Delete session names, unregister consumers,"
-        + " lower snapshots-per-kind, use fewer shards or partitions, or give the nodes a larger heap"));
+    return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the leader's node has no memory for more sessions,"
+        + " consumers, snapshots or commands above " + MAX_SMALL_COMMAND_BYTES + " bytes of this log, whose state"
+        + " takes " + Units.formatSize(measuredBytes) + " of "
+        + Units.formatSize(budget.getUsedBytes()) + " for all logs. Close sessions, delete their names,"
+        + " unregister consumers, lower snapshots-per-kind, use fewer shards or partitions, or give the nodes a larger"
+        + " heap"));
   }
 
   /** Call it when a leadership ends, whose last entries may never be applied. */
@@ -139,12 +157,21 @@ final class StateMemory {
     }
   }
 
+  /** The commands of running producers and consumers add none. */
+  private static boolean mayAddDecision(Command command) {
+    return switch (command) {
+      case SessionCommand.OpenSession _,SessionCommand.CloseSession _,ConsumerCommand.RecordRead _ -> false;
+      case ConsumerCommand.Checkpoint checkpoint -> checkpoint.epoch() == ConsumerCommand.Checkpoint.ANY_EPOCH;
+      default -> true;
+    };
+  }
+
   private Optional<Kind> chooseHalvedKind() {
     if (measuredBytes <= budget.getShareBytes() || budget.getUsedBytes() <= budget.getLimitBytes()) {
       return Optional.empty();
     }
     return findLargest(Kind.REFUSAL, Kind.REPLACED_SESSION).or(
-        () -> isExhausted(0) ? findLargest(Kind.ANSWER, Kind.ANONYMOUS_SESSION, Kind.PRODUCER) : Optional.empty());
+        () -> isExhausted(0) ? findLargest(Kind.PRODUCER) : Optional.empty());
   }
 
   /** A kind with a small part of the state is spared, since halving it would not help. */
@@ -155,7 +182,7 @@ final class StateMemory {
   }
 
   private long estimateBytes(Kind kind) {
-    return kind == Kind.ANSWER ? state.getAnswerBytes() : (long) kind.heapBytes * kind.getCount(counts);
+    return (long) kind.heapBytes * kind.getCount(counts);
   }
 
   private boolean isExhausted(long addedBytes) {

@@ -40,6 +40,8 @@ public final class ConsumerMemory {
           && !data.consumers.containsKey(ShardNames.formatName(register.name(), 0)) ->
           Math.clamp(register.shardCount(), 1, RecordFilter.MAX_SHARD_COUNT)
               * estimateBytes(register.name(), register.owner(), register.filter());
+      case ConsumerCommand.DeclareConsumer declare when !data.declarations.containsName(declare.name()) ->
+          DECLARATION_BYTES + declare.name().length();
       case ConsumerCommand.CheckpointCommand checkpoint when checkpoint.kafkaCommit().isPresent() ->
           estimateMetadataGrowth(data, checkpoint.name(), checkpoint.kafkaCommit().get().metadata());
       case SnapshotCommand.PublishExternalSnapshot publish when addsOptionalManifest(data, publish.kind()) ->
@@ -49,10 +51,11 @@ public final class ConsumerMemory {
     };
   }
 
-  /** A registration on partition 0 is repeated on every other, so it is refused there before it changes any. */
+  /** A registration or declaration on partition 0 is copied to every other, so it is refused before it changes any. */
   public static int countAffectedPartitions(RetentionState state, Command command) {
-    return command instanceof ConsumerCommand.RegisterConsumer register && !register.isPartitionOnly()
-        && state.getData().isFirstPartition() ? state.getData().descriptor.partitionCount() : 1;
+    return (command instanceof ConsumerCommand.RegisterConsumer register && !register.isPartitionOnly()
+        || command instanceof ConsumerCommand.DeclareConsumer) && state.getData().isFirstPartition()
+            ? state.getData().descriptor.partitionCount() : 1;
   }
 
   private static long estimateMetadataGrowth(RetentionData data, String consumerName, String metadata) {

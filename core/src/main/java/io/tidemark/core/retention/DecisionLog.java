@@ -14,6 +14,8 @@ import java.util.List;
  */
 public final class DecisionLog {
   public static final int DECISIONS_PER_PAGE = 32;
+  /** Above the decisions of two commands on all 1,024 shards of a consumer. */
+  public static final int MAX_UNSEALED_COUNT = 4096;
 
   private static final int MAX_PAGE_COUNT = 16_384;
   private static final long MIN_PAGE_LIMIT_BYTES = 4 << 20;
@@ -84,6 +86,11 @@ public final class DecisionLog {
   /** Returns whether the recent decisions fill the next page. */
   public boolean isPageDue() {
     return recent.size() >= DECISIONS_PER_PAGE;
+  }
+
+  /** Returns whether commands add decisions faster than the leader seals their pages. */
+  public boolean hasBacklog() {
+    return recent.size() >= MAX_UNSEALED_COUNT;
   }
 
   /** Returns the content of the next page, which must be due. It is the same on every replica. */

@@ -85,10 +85,8 @@ public final class SessionTable {
     return () -> CODEC.encode(image);
   }
 
-  /** Returns the counts of this table, with {@code answerCount}. */
-  public StateCounts countExpirable(int answerCount) {
-    return new StateCounts(countRefusals(), replacedSessions.size(), anonymousSessions.size(),
-        producers.getProducerCount(), answerCount);
+  public StateCounts countExpirable() {
+    return new StateCounts(countRefusals(), replacedSessions.size(), producers.getProducerCount());
   }
 
   /** Returns about the heap of the sessions, without their refused conditions and the Kafka producers. */
@@ -101,16 +99,16 @@ public final class SessionTable {
     return IMAGE_BYTES_PER_SESSION * (sessionsById.size() + (long) producers.getProducerCount());
   }
 
-  /** Returns about the heap that opening {@code name} takes until the name is deleted. */
+  /** Returns about the heap that opening {@code name} adds until the name is deleted, or an anonymous one closed. */
   public long estimateNameBytes(String name, String actor) {
-    return name.isEmpty() || sessionsByName.containsKey(name) ? 0
+    return (name.isEmpty() ? anonymousSessions.size() >= MAX_EXPIRABLE_SESSIONS : sessionsByName.containsKey(name))
+        ? 0
         : Session.FIXED_HEAP_BYTES + 2L * (name.length() + actor.length());
   }
 
   /** Expires what exceeds {@code limits}, least recently used first. Call it between entries. */
   public void applyLimits(StateCounts limits) {
     expireSessions(replacedSessions, limits.replacedSessionCount());
-    expireSessions(anonymousSessions, limits.anonymousSessionCount());
     producers.expireProducers(limits.producerCount());
     int excessCount = countRefusals() - limits.refusalCount();
     // The holder of an open session is the likeliest to retry.
@@ -166,7 +164,8 @@ public final class SessionTable {
     if (session == null) {
       return Failure.of(ErrorCode.SESSION_EXPIRED, "session " + append.sessionId() + " is closed or has expired: a log"
           + " keeps the " + MAX_EXPIRABLE_SESSIONS + " most recently used anonymous or replaced sessions, and fewer"
-          + " on a node that is short of memory. Open a new session; a named one lasts until it is reopened");
+          + " replaced ones on a node that is short of memory. Open a new session; a named one lasts until it is"
+          + " reopened");
     }
     if (isOtherSession(append.sessionId(), append.sessionToken())) {
       return Failure.of(ErrorCode.SESSION_EXPIRED, "session " + append.sessionId() + " was opened in a history that a"

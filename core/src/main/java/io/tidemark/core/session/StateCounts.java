@@ -5,7 +5,5 @@ package io.tidemark.core.session;
  * format, it says how many of each the log keeps.
  *
  * @param refusalCount the refused conditions that sessions remember for retries
- * @param answerCount the answers to commands, in the fuller of the two tables
  */
-public record StateCounts(int refusalCount, int replacedSessionCount, int anonymousSessionCount, int producerCount,
-    int answerCount) {}
+public record StateCounts(int refusalCount, int replacedSessionCount, int producerCount) {}

@@ -4,9 +4,13 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
-import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The answers to the newest commands of a log, by token. It tells a new command from a repeated one for any sender that
@@ -19,16 +23,24 @@ public final class CommandDeduplicationTable {
   /** A whole history. Its encoding is a disk format. */
   public record Image(List<Answer> answers, long forgottenIndex) {}
 
-  private static final Codec<Response> RESPONSE_CODEC = Codec.of(Response.class);
+  private static final Codec<Answer> ANSWER_CODEC = Codec.of(Answer.class);
   private static final int ENTRY_HEAP_BYTES = 100;
+  private static final int BLOCK_ANSWER_COUNT = 32;
 
   private final int capacity;
-  private final LinkedHashMap<Long, Answer> responsesByToken = new LinkedHashMap<>();
+  /** The older answers, oldest first. Those of one log are much alike, so they compress well. */
+  private final Deque<AnswerBlock> blocks = new ArrayDeque<>();
+  private final List<Answer> newestAnswers = new ArrayList<>();
+  /** How many answers of the first block are forgotten. */
+  private int skippedCount;
   /** The index of the newest answer that was dropped. */
   private long forgottenIndex;
-  private long heapBytes;
+  private long newestBytes;
 
   public CommandDeduplicationTable(int capacity) {
+    if (capacity < BLOCK_ANSWER_COUNT) {
+      throw new IllegalArgumentException("capacity=" + capacity + " is below " + BLOCK_ANSWER_COUNT);
+    }
     this.capacity = capacity;
   }
 
@@ -44,14 +56,14 @@ public final class CommandDeduplicationTable {
   }
 
   public boolean containsToken(long token) {
-    return responsesByToken.containsKey(token);
+    return findAnswer(token).isPresent();
   }
 
   /** Returns the answer to a command that must not be applied, because it has been or may have been. */
   public Optional<Response> findCachedResponse(long token, long firstIndex) {
-    Answer answer = responsesByToken.get(token);
-    if (answer != null) {
-      return Optional.of(toConclusive(answer.response()));
+    Optional<Supplier<Answer>> answer = findAnswer(token);
+    if (answer.isPresent()) {
+      return Optional.of(toConclusive(answer.get().get().response()));
     }
     return firstIndex > 0 && firstIndex <= forgottenIndex
         ? Optional.of(
@@ -61,43 +73,71 @@ public final class CommandDeduplicationTable {
 
   /** Does nothing for the token 0, or for one that has an answer. */
   public void cacheResponse(long token, Response response, long index) {
-    if (token != 0 && responsesByToken.putIfAbsent(token, new Answer(token, response, index)) == null) {
-      heapBytes += estimateBytes(response);
-      forgetAnswers(capacity);
+    if (token != 0 && !containsToken(token)) {
+      addAnswer(new Answer(token, response, index));
     }
   }
 
   /** Returns about the heap of the answers. */
   long getHeapBytes() {
-    return heapBytes;
-  }
-
-  int getAnswerCount() {
-    return responsesByToken.size();
-  }
-
-  /** Keeps only the newest {@code maxCount} answers. */
-  void forgetAnswers(int maxCount) {
-    while (responsesByToken.size() > maxCount) {
-      Answer oldest = responsesByToken.pollFirstEntry().getValue();
-      forgottenIndex = Math.max(forgottenIndex, oldest.index());
-      heapBytes -= estimateBytes(oldest.response());
-    }
+    return newestBytes + blocks.stream().mapToLong(AnswerBlock::getHeapBytes).sum();
   }
 
   public Image createImage() {
-    return new Image(List.copyOf(responsesByToken.values()), forgottenIndex);
+    return new Image(Stream.concat(blocks.stream().flatMap(block -> block.decodeAnswers().stream()),
+        newestAnswers.stream()).skip(skippedCount).toList(), forgottenIndex);
   }
 
   public void restoreImage(Image image) {
-    responsesByToken.clear();
-    image.answers().forEach(answer -> responsesByToken.put(answer.token(), answer));
+    blocks.clear();
+    newestAnswers.clear();
+    skippedCount = 0;
+    newestBytes = 0;
     forgottenIndex = image.forgottenIndex();
-    heapBytes = responsesByToken.values().stream().mapToLong(answer -> estimateBytes(answer.response())).sum();
+    image.answers().forEach(this::addAnswer);
   }
 
-  /** An answer can repeat any text of its command. */
-  private static long estimateBytes(Response response) {
-    return ENTRY_HEAP_BYTES + 2L * RESPONSE_CODEC.encode(response).length;
+  private int getAnswerCount() {
+    return blocks.size() * BLOCK_ANSWER_COUNT - skippedCount + newestAnswers.size();
+  }
+
+  /** The supplier decompresses the answer. */
+  private Optional<Supplier<Answer>> findAnswer(long token) {
+    for (Answer answer : newestAnswers) {
+      if (answer.token() == token) {
+        return Optional.of(() -> answer);
+      }
+    }
+    int startPosition = skippedCount;
+    for (AnswerBlock block : blocks) {
+      int position = block.findToken(token, startPosition);
+      if (position >= 0) {
+        return Optional.of(() -> block.decodeAnswers().get(position));
+      }
+      startPosition = 0;
+    }
+    return Optional.empty();
+  }
+
+  private void addAnswer(Answer answer) {
+    newestAnswers.add(answer);
+    // An answer can repeat any text of its command.
+    newestBytes += ENTRY_HEAP_BYTES + 2L * ANSWER_CODEC.encode(answer).length;
+    if (newestAnswers.size() == BLOCK_ANSWER_COUNT) {
+      blocks.add(new AnswerBlock(newestAnswers));
+      newestAnswers.clear();
+      newestBytes = 0;
+    }
+    if (getAnswerCount() > capacity) {
+      forgetOldestAnswer();
+    }
+  }
+
+  private void forgetOldestAnswer() {
+    forgottenIndex = Math.max(forgottenIndex, blocks.getFirst().getIndex(skippedCount));
+    if (++skippedCount == BLOCK_ANSWER_COUNT) {
+      blocks.removeFirst();
+      skippedCount = 0;
+    }
   }
 }

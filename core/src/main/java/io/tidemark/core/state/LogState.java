@@ -113,7 +113,7 @@ public final class LogState implements StateMachine {
   }
 
   public StateCounts countExpirable() {
-    return sessions.countExpirable(Math.max(commands.getAnswerCount(), trimsAndSessions.getAnswerCount()));
+    return sessions.countExpirable();
   }
 
   public boolean remembersToken(long token) {
@@ -227,10 +227,7 @@ public final class LogState implements StateMachine {
         yield Response.DONE;
       }
       case STATE_LIMITS -> {
-        StateCounts limits = LIMITS_CODEC.decode(entry.slicePayload());
-        sessions.applyLimits(limits);
-        commands.forgetAnswers(limits.answerCount());
-        trimsAndSessions.forgetAnswers(limits.answerCount());
+        sessions.applyLimits(LIMITS_CODEC.decode(entry.slicePayload()));
         yield Response.DONE;
       }
       case REJOIN, MEMBERSHIP -> Response.DONE;

@@ -28,7 +28,14 @@ public sealed interface Proposal {
    * @param keyHashes null unless the thread that validated the batch has computed them
    */
   record Batch(LogRequest.Append append, ByteBuf bytes, int largestRecordBytes, List<BatchCondition> conditions,
-      @Nullable KeyHashes keyHashes, Consumer<Response> onResponse) implements Proposal {
+      @Nullable KeyHashes keyHashes, Optional<LogRequest.ProducerClaim> claim,
+      Consumer<Response> onResponse) implements Proposal {
+    /** Proposes a batch without a claim. */
+    public Batch(LogRequest.Append append, ByteBuf bytes, int largestRecordBytes, List<BatchCondition> conditions,
+        @Nullable KeyHashes keyHashes, Consumer<Response> onResponse) {
+      this(append, bytes, largestRecordBytes, conditions, keyHashes, Optional.empty(), onResponse);
+    }
+
     /** Proposes a batch without conditions. */
     public Batch(LogRequest.Append append, ByteBuf bytes, int largestRecordBytes, Consumer<Response> onResponse) {
       this(append, bytes, largestRecordBytes, List.of(), null, onResponse);

@@ -53,9 +53,9 @@ class SessionPropertyTest {
         case 2 -> applyCommand(new SessionCommand.CloseSession(sessionId, 0));
         case 3 -> applyCommand(new SessionCommand.DeleteSession(name, "test", 0));
         case 4 -> {
-          var limits = new StateCounts(random.nextInt(6), random.nextInt(6), random.nextInt(6), 0, 0);
+          var limits = new StateCounts(random.nextInt(6), random.nextInt(6), 0);
           tables.forEach(table -> table.applyLimits(limits));
-          assertThat(tables.getFirst().countExpirable(0).refusalCount()).isLessThanOrEqualTo(limits.refusalCount());
+          assertThat(tables.getFirst().countExpirable().refusalCount()).isLessThanOrEqualTo(limits.refusalCount());
         }
         case 5 -> tables.set(1, SessionTable.decode(tables.getLast().captureState().get()));
         case 6 -> tables.set(1, tables.getLast().copyTable());

@@ -64,7 +64,7 @@ class SessionTableTest {
     long runningId = openSession("job", 2).sessionId();
     openSession("job", 3);
 
-    assertThat(table.countExpirable(0).replacedSessionCount()).isOne();
+    assertThat(table.countExpirable().replacedSessionCount()).isOne();
     assertRefused(checkBatch(runningId, 0), ErrorCode.SESSION_FENCED);
     assertRefused(checkBatch(closedId, 0), ErrorCode.SESSION_EXPIRED);
   }
@@ -80,7 +80,7 @@ class SessionTableTest {
     }
     applyCommand(new SessionCommand.CloseSession(closedId, 0));
 
-    table.applyLimits(new StateCounts(1, 1, 1, 1, 1));
+    table.applyLimits(new StateCounts(1, 1, 1));
     table = SessionTable.decode(table.captureState().get());
 
     assertThat(checkBatch(openId, 0)).isEqualTo(new SessionResponse.PartlyAppended(openId, refusals));

@@ -25,6 +25,7 @@ import java.util.function.Supplier;
 /** {@code tidemark append}: stores the records of a request in order, and answers once they are committed. */
 public final class AppendRoute {
   private static final Duration SESSION_IDLE_TIMEOUT = Duration.ofSeconds(30);
+  private static final int MAX_POOLED_SESSIONS = 4096;
 
   private final MemoryBudget memory;
   private final IdlePool<PooledSession.Key, PooledSession> sessions;
@@ -32,11 +33,11 @@ public final class AppendRoute {
   /** {@code connectNodeClient} creates a client that has the node's own rights. */
   public AppendRoute(MemoryBudget memory, RecordMemory recordMemory, Supplier<TidemarkClient> connectNodeClient) {
     this.memory = memory;
-    var nodeClients =
-        new IdlePool<String, TidemarkClient>(_ -> connectNodeClient.get(), TidemarkClient::close, SESSION_IDLE_TIMEOUT);
+    var nodeClients = new IdlePool<String, TidemarkClient>(_ -> connectNodeClient.get(), TidemarkClient::close,
+        SESSION_IDLE_TIMEOUT, 1);
     var duplicates = new RepeatedRecords(nodeClients, recordMemory);
     sessions = new IdlePool<>(key -> new PooledSession(key, duplicates), PooledSession::discardSession,
-        SESSION_IDLE_TIMEOUT);
+        SESSION_IDLE_TIMEOUT, MAX_POOLED_SESSIONS);
   }
 
   public Route getRoute() {

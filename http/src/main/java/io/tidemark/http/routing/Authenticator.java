@@ -27,6 +27,7 @@ import java.util.regex.Pattern;
 public final class Authenticator {
   private static final Pattern BEARER_TOKEN = Pattern.compile("(?i)Bearer +(\\S+) *");
   private static final Duration CLIENT_IDLE_TIMEOUT = Duration.ofMinutes(5);
+  private static final int MAX_POOLED_CLIENTS = 512;
 
   private static final AttributeKey<ConnectionLimiter.Slot> SLOT = AttributeKey.valueOf(Authenticator.class, "slot");
 
@@ -35,7 +36,7 @@ public final class Authenticator {
 
   public Authenticator(ConnectionGate security, Function<Identity, TidemarkClient> connectClient) {
     this.security = security;
-    clients = new IdlePool<>(connectClient, Authenticator::closeClient, CLIENT_IDLE_TIMEOUT);
+    clients = new IdlePool<>(connectClient, Authenticator::closeClient, CLIENT_IDLE_TIMEOUT, MAX_POOLED_CLIENTS);
   }
 
   /** Adds TLS to an accepted channel, and subjects it to the node's connection limit and authentication timeout. */

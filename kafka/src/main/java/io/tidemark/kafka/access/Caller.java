@@ -1,11 +1,13 @@
 package io.tidemark.kafka.access;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
@@ -18,6 +20,9 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Right;
+import io.tidemark.protocol.record.CodecUnavailableException;
+import io.tidemark.protocol.record.ProducerBatch;
 import io.tidemark.server.runtime.DecompressionScheduler;
 import io.tidemark.server.security.Permission;
 import io.tidemark.server.security.Permissions;
@@ -47,6 +52,7 @@ public final class Caller {
   private final Identity identity;
   private final ClientSoftware software;
   private final NativeChannel channel;
+  private final PartitionProbes partitionProbes = new PartitionProbes();
   private final Map<String, Response.LogLocation> locations = new ConcurrentHashMap<>();
   private final Map<Long, Response.LogLocation> locationsById = new ConcurrentHashMap<>();
 
@@ -66,6 +72,22 @@ public final class Caller {
   /** Call it on the loop. */
   DecompressionScheduler getDecompressionScheduler() {
     return cluster.getResources().getDecompressionScheduler(channel.getEventLoop());
+  }
+
+  /** Applies {@code decoder} on the loop. Gives nothing for a batch that it cannot decode, which the log refuses. */
+  public <T> CompletableFuture<Optional<T>> decodeBatch(ByteBuf batch, Function<ByteBuf, T> decoder) {
+    return CompletableFuture.supplyAsync(() -> {
+      try {
+        ProducerBatch.parseBatch(batch);
+        return Optional.of(decoder.apply(batch));
+      } catch (MalformedDataException | CodecUnavailableException _) {
+        return Optional.empty();
+      }
+    }, task -> channel.execute(() -> getDecompressionScheduler().submitTask(task)));
+  }
+
+  public PartitionProbes getPartitionProbes() {
+    return partitionProbes;
   }
 
   public NativeChannel getChannel() {
@@ -216,6 +238,18 @@ public final class Caller {
   /** Asks any replica of the log. */
   public CompletableFuture<Response> queryLog(Response.LogLocation location, Query query) {
     return callIfAllowed(new Permission.Describe(location.name()), () -> cluster.queryLog(location, query));
+  }
+
+  /** Sends a {@link LogRequest.ClaimProducer} to the log's leader. */
+  public CompletableFuture<Response> claimProducer(Response.LogLocation location, long producerId, long claimId) {
+    return callIfAllowed(Permission.of(Right.APPEND, location.name()),
+        () -> cluster.callLeader(location, new LogRequest.ClaimProducer(location.logId(), producerId, claimId)));
+  }
+
+  /** Returns whether a batch would be forwarded, rather than be stored or refused by the local replica. */
+  public boolean forwardsBatches(long logId) {
+    int leaderId = cluster.getLocalLeaderId(logId);
+    return !cluster.holdsReplica(logId) || leaderId != 0 && leaderId != cluster.getConfig().nodeId();
   }
 
   /** Commits a command through the log's leader. */

@@ -194,8 +194,11 @@ public final class Cluster {
         && checkpoint.epoch() != ConsumerCommand.Checkpoint.ANY_EPOCH
             ? 0
             : createToken();
-    return catchFailure(client.callLeader(toDialed(location),
-        new LogRequest.Control(location.logId(), token, actor, command), CALL_TIMEOUT));
+    return callLeader(location, new LogRequest.Control(location.logId(), token, actor, command));
+  }
+
+  CompletableFuture<Response> callLeader(Response.LogLocation location, LogRequest request) {
+    return catchFailure(client.callLeader(toDialed(location), request, CALL_TIMEOUT));
   }
 
   long getRecentStallNanos() {
@@ -256,7 +259,7 @@ public final class Cluster {
     }
   }
 
-  private int getLocalLeaderId(long logId) {
+  int getLocalLeaderId(long logId) {
     return node.getReplica(logId).map(LogReplica::getLeaderId).orElse(0);
   }
 

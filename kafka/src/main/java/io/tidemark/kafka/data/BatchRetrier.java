@@ -12,16 +12,10 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** Sends a batch again on behalf of a client that would not, or not to the same log. Used on the connection's loop. */
-record BatchRetrier(Caller caller, boolean mayRedistribute) {
+record BatchRetrier(Caller caller) {
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(10).toNanos();
   /** Below the request timeout of 2 s that the guide recommends: kafkajs asks for Metadata only after a response. */
   private static final long RETRY_TIMEOUT_NANOS = Duration.ofMillis(1_500).toNanos();
-  /** A forwarded attempt may still be in transit, and is stored twice if the client repeats it in another partition. */
-  private static final long UNKNOWN_OUTCOME_TIMEOUT_NANOS = Duration.ofSeconds(10).toNanos();
-
-  BatchRetrier(Caller caller) {
-    this(caller, false);
-  }
 
   /** Submits an idempotent producer's {@code batch} until its log has a leader that answers, or the timeout ends. */
   CompletableFuture<Response> submitBatch(LogRequest.Produce request, ByteBuf batch) {
@@ -45,11 +39,11 @@ record BatchRetrier(Caller caller, boolean mayRedistribute) {
       CompletableFuture<Response> result) {
     NativeChannel channel = caller.getChannel();
     channel.submitRequest(request, batch).thenAccept(response -> {
-      // Only the client can fill a gap.
+      // Only the client can fill a gap, and only the caller can replace a claim.
       if (response instanceof Failure failure && failure.code() != ErrorCode.SEQUENCE_GAP
           && (failure.code().isRetriable() || failure.code() == ErrorCode.NO_QUORUM)
-          && channel.getEventLoop().getNanoTime() - startNanos < (mayRedistribute
-              && failure.code() == ErrorCode.NOT_LEADER ? UNKNOWN_OUTCOME_TIMEOUT_NANOS : RETRY_TIMEOUT_NANOS)) {
+          && (request.claim().isEmpty() || failure.code() != ErrorCode.REPLICA_UNAVAILABLE)
+          && channel.getEventLoop().getNanoTime() - startNanos < RETRY_TIMEOUT_NANOS) {
         scheduleRetry(batch, () -> sendAttempt(request, batch, startNanos, result));
       } else {
         result.complete(response);

@@ -29,7 +29,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +60,9 @@ public final class ProduceHandler {
   /** Of the clients that name no software, only Sarama sends the first version with record batches. */
   private boolean isSarama;
   private boolean resolving;
+  /** Whether the current request has passed {@link #redistributionGuard}. */
+  private boolean usesClaims;
+  private boolean hasLostClaim;
 
   public ProduceHandler(Caller caller, Refusals refusals, ProducerIds producerIds, ClientSoftware software) {
     this.software = software;
@@ -100,8 +102,20 @@ public final class ProduceHandler {
     boolean mayRedistribute = software == ClientSoftware.UNNAMED && !isSarama && acks != 0
         && caller.getClusterFormat() >= FormatVersion.V4;
     resolving = false;
-    lastRequest = mayRedistribute && redistributionGuard.startRequest(batches) ? checkAndSubmitAll(options, batches)
-        : submitAll(options, batches, mayRedistribute);
+    usesClaims = mayRedistribute
+        && batches.stream().anyMatch(batch -> isPartitioned(batch) && readHeader(batch.value()).producerId() >= 0);
+    if (usesClaims) {
+      resolving = true;
+      batches.forEach(batch -> batch.value().retain());
+      lastRequest = lastRequest.thenComposeAsync(_ -> checkAndSubmitAll(options, batches), caller.getChannel())
+          // A new leader knows no claim. The client's own retry would have another assignment.
+          .thenCompose(outcomes -> hasLostClaim ? checkAndSubmitAll(options, batches)
+              : CompletableFuture.completedFuture(outcomes))
+          .whenComplete((_, _) -> batches.forEach(batch -> batch.value().release()));
+    } else {
+      redistributionGuard.recordUncheckedRequest();
+      lastRequest = submitAll(options, batches);
+    }
     if (mayRedistribute) {
       closeAfterLateRedirection(lastRequest);
     }
@@ -139,20 +153,20 @@ public final class ProduceHandler {
 
   private CompletableFuture<List<Partition<Outcome>>> checkAndSubmitAll(Options options,
       List<Partition<ByteBuf>> batches) {
-    resolving = true;
-    batches.forEach(batch -> batch.value().retain());
-    return lastRequest.thenComposeAsync(_ -> redistributionGuard.checkRequest(batches), caller.getChannel())
-        .thenComposeAsync(response -> response instanceof Failure failure
-            ? CompletableFuture.completedFuture(batches.stream().map(
-                batch -> batch.withValue(new Outcome(KafkaError.NOT_LEADER_OR_FOLLOWER, -1, failure.message())))
-                .toList())
-            : submitAll(options, batches, true), caller.getChannel())
-        .whenComplete((_, _) -> batches.forEach(batch -> batch.value().release()));
+    hasLostClaim = false;
+    return redistributionGuard.checkRequest(batches).thenCompose(response -> response instanceof Failure failure
+        ? CompletableFuture.completedFuture(batches.stream()
+            .map(batch -> batch.withValue(new Outcome(KafkaError.NOT_LEADER_OR_FOLLOWER, -1, failure.message())))
+            .toList())
+        : submitAll(options, batches)).thenApplyAsync(outcomes -> {
+          if (outcomes.stream().anyMatch(outcome -> outcome.value().error() != KafkaError.NONE)) {
+            redistributionGuard.recordFailure();
+          }
+          return outcomes;
+        }, caller.getChannel());
   }
 
-  private CompletableFuture<List<Partition<Outcome>>> submitAll(Options options, List<Partition<ByteBuf>> batches,
-      boolean mayRedistribute) {
-    Consumer<Boolean> recordOutcome = mayRedistribute ? redistributionGuard.recordSubmission(batches) : _ -> {};
+  private CompletableFuture<List<Partition<Outcome>>> submitAll(Options options, List<Partition<ByteBuf>> batches) {
     Request request = options.request();
     return Futures.mapPartitions(batches, batch -> {
       ProducerHeader header = readHeader(batch.value());
@@ -161,10 +175,7 @@ public final class ProduceHandler {
           : submitWhenResolved(batch, location -> selectSubmission(options, location, batch.value(), header));
       return result
           .thenApply(response -> translateResponse(request, batch.formatKey(), options.acks(), header, response));
-    }).thenApplyAsync(outcomes -> {
-      recordOutcome.accept(outcomes.stream().allMatch(outcome -> outcome.value().error() == KafkaError.NONE));
-      return outcomes;
-    }, caller.getChannel());
+    });
   }
 
   private CompletableFuture<Response> selectSubmission(Options options, Response.LogLocation location, ByteBuf bytes,
@@ -278,17 +289,20 @@ public final class ProduceHandler {
     boolean isEarliestRetry = acknowledgedEndOffset == LogRequest.Produce.NO_PENDING_PREDECESSOR;
     // librdkafka can retry a batch while another thread holds its failed predecessor, so the log must refuse the gap.
     boolean mayHavePredecessor = isEarliestRetry && software.mayBeLibrdkafka();
-    var produce =
-        new LogRequest.Produce(location.logId(), mayHavePredecessor ? 0 : acknowledgedEndOffset, Optional.empty());
+    var produce = new LogRequest.Produce(location.logId(), mayHavePredecessor ? 0 : acknowledgedEndOffset,
+        Optional.empty(), usesClaims ? redistributionGuard.findClaim(location) : Optional.empty());
     // kafkajs retries all partitions if one fails, and then assigns its records without a key to other partitions.
+    // Sarama's own retries can give a batch a wrong sequence.
     CompletableFuture<Response> result =
-        software == ClientSoftware.UNNAMED && location.partitionCount() > 1 && header.producerId() >= 0
-            ? new BatchRetrier(caller, !isSarama).submitBatch(produce, bytes)
+        software == ClientSoftware.UNNAMED && (isSarama || location.partitionCount() > 1) && header.producerId() >= 0
+            ? new BatchRetrier(caller).submitBatch(produce, bytes)
             : caller.getChannel().submitRequest(produce, bytes);
-    if (isSarama && header.producerId() >= 0 && caller.getClusterFormat() >= FormatVersion.V4) {
+    if (isSarama && header.producerId() >= 0) {
       result = new RegroupedRetries(caller).completeOverlap(location, bytes, header, result);
     }
     return result.thenApply(response -> {
+      hasLostClaim |= produce.claim().isPresent() && response instanceof Failure failure
+          && failure.code() == ErrorCode.REPLICA_UNAVAILABLE;
       if (response instanceof SessionResponse.Appended appended
           && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
         acknowledged.addBatch(location.logId(), header, appended);
@@ -323,7 +337,7 @@ public final class ProduceHandler {
     if (acks == 0) {
       refusals.recordRefusal(KafkaRefusal.ACKS_ZERO, request, topic,
           failure.message() + "; with acks=0 the producer does not learn that its records are lost");
-      caller.getChannel().close();
+      caller.getChannel().execute(acksZeroProducer::closeConnection);
     } else if (!failure.code().isRetriable()) {
       refusals.recordRefusal(KafkaRefusal.PRODUCE, request, topic, failure.message());
     }

@@ -6,6 +6,7 @@ import io.tidemark.core.session.ProducerTable;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
@@ -18,7 +19,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Completes the retries of Sarama, which never recovers from a refusal. After a lost connection it groups its records
- * anew under their original sequences, so that a retry can overlap stored batches.
+ * anew under their original sequences, so that a retry can overlap stored batches. It can also send new records under
+ * sequence 0, behind one of its internal markers, so a sequence alone never proves that its records are stored.
  */
 record RegroupedRetries(Caller caller) {
   private static final Response STORED = new SessionResponse.Appended(ProducerTable.UNKNOWN_OFFSET);
@@ -27,8 +29,13 @@ record RegroupedRetries(Caller caller) {
   CompletableFuture<Response> completeOverlap(Response.LogLocation location, ByteBuf batch, ProducerHeader header,
       CompletableFuture<Response> attempt) {
     batch.retain();
-    return attempt.thenCompose(response -> mayBeOverlap(response) ? completeBatch(location, batch, header, response)
-        : CompletableFuture.completedFuture(response))
+    return attempt.thenApply(response -> STORED.equals(response)
+        ? Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + header.sequence() + " of producer " + header.producerId()
+            + " is older than its last stored batches, and the records may not be stored").toConclusive()
+        : response)
+        .thenCompose(response -> mayBeOverlap(response) && caller.getClusterFormat() >= FormatVersion.V4
+            ? completeBatch(location, batch, header, response)
+            : CompletableFuture.completedFuture(response))
         .whenCompleteAsync((_, _) -> batch.release(), caller.getChannel());
   }
 

@@ -12,6 +12,7 @@ import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** Reads the last records that a log has stored of a producer, to compare a retry that has another form with them. */
 final class StoredRecords {
@@ -30,12 +31,17 @@ final class StoredRecords {
   /** Throws as {@link RecordCursor#advance} does. */
   static List<Digest> computeDigests(ByteBuf batch) {
     List<Digest> result = new ArrayList<>();
+    visitDigests(batch, result::add);
+    return result;
+  }
+
+  /** Throws as {@link RecordCursor#advance} does. */
+  static void visitDigests(ByteBuf batch, Consumer<Digest> visitor) {
     MessageDigest sha256 = Checksums.createSha256();
     for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
       sha256.update(cursor.getBuffer().slice(cursor.getKeyIndex(), cursor.getEndIndex() - cursor.getKeyIndex()));
-      result.add(new Digest(cursor.getKeyLength() >= 0, ByteBuffer.wrap(sha256.digest()).getLong()));
+      visitor.accept(new Digest(cursor.getKeyLength() >= 0, ByteBuffer.wrap(sha256.digest()).getLong()));
     }
-    return result;
   }
 
   /**

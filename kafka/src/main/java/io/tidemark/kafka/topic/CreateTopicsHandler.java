@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Creates logs. A topic's configuration entries are log settings, under their own names or Kafka's. */
 public record CreateTopicsHandler(Cluster cluster, Caller caller) {
+  private static final String DEAD_LETTER_ADMIN_PREFIX = "connector-dlq-adminclient-";
   private static final int SERVER_DEFAULT = -1;
   private static final int MAX_REPLICA_COUNT = 5;
 
@@ -68,6 +69,10 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
     Map<String, String> settings = new LinkedHashMap<>();
     request.readArray(() -> Map.entry(request.readString(), request.readString())).forEach(
         entry -> settings.put(entry.getKey(), entry.getValue()));
+    // Connect writes the queue without idempotence, under a client id that its user may replace.
+    if (request.getClientId().startsWith(DEAD_LETTER_ADMIN_PREFIX)) {
+      settings.putIfAbsent("allow-non-idempotent", "true");
+    }
     return new NewTopic(name, partitionCount, replicaCount, hasAssignment, settings);
   }
 

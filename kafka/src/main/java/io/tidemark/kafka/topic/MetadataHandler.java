@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -31,6 +32,8 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
   public static final int UNKNOWN_OPERATIONS = Integer.MIN_VALUE;
   /** Lets the response leave first. */
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
+  /** Stands for a leader that is withheld without an error, which would make kafkajs discard the whole response. */
+  private static final int HIDDEN_LEADER_ID = -2;
 
   private record Candidate(int id, long laggingCount, long missingCount) {}
 
@@ -51,6 +54,12 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
           Stream.concat(inSyncIds.stream(), brokerIds.stream()).collect(Collectors.toSet()));
     }
 
+    /** Hides the leader if another partition of the topic is probed. */
+    PartitionState applyProbes(Map<String, Integer> probedIndexes) {
+      return leaderId < 0 || probedIndexes.getOrDefault(name, index) == index ? this
+          : new PartitionState(name, index, error, replicaIds, HIDDEN_LEADER_ID, inSyncIds);
+    }
+
     boolean isLagging(int nodeId) {
       return replicaIds.contains(nodeId) && !inSyncIds.contains(nodeId);
     }
@@ -58,6 +67,7 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
 
   public CompletableFuture<Reply> handleMetadata(Request request) {
     List<String> names = request.readNullableArray(request::readString);
+    Map<String, Integer> probedIndexes = caller.getPartitionProbes().takeProbes();
     CompletableFuture<List<PartitionState>> partitions = names == null || names.isEmpty() && request.getVersion() == 0
         ? describeAllTopics()
         : Futures.mapAll(names.stream().distinct().toList(),
@@ -76,7 +86,7 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
               List<ProxyBrokers.Broker> listed = isolation.isPresent() ? List.of() : nearProxies;
               return output -> writeMetadata(output, brokers, listed, found.stream()
                   .map(partition -> partition.withReplicas(listed.stream().map(ProxyBrokers.Broker::id).toList()))
-                  .toList());
+                  .map(partition -> partition.applyProbes(probedIndexes)).toList());
             }));
   }
 
@@ -202,9 +212,9 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
         partition.replicaIds().stream().filter(id -> partition.inSyncIds().contains(id) && !offlineIds.contains(id))
             .toList();
 
-    output.writeError(partition.leaderId() < 0 ? KafkaError.LEADER_NOT_AVAILABLE : KafkaError.NONE)
+    output.writeError(partition.leaderId() == -1 ? KafkaError.LEADER_NOT_AVAILABLE : KafkaError.NONE)
         .writeInt(partition.index())
-        .writeInt(partition.leaderId())
+        .writeInt(Math.max(partition.leaderId(), -1))
         .writeIntSince(7, -1) // Leader epoch.
         .writeArray(partition.replicaIds(), output::writeInt)
         .writeArray(inSyncIds, output::writeInt); // In sync.

@@ -24,7 +24,8 @@ public sealed interface LogRequest extends Message
     permits SnapshotRequest, ReplicaRequest, LogRequest.Append, LogRequest.ConditionalAppend, LogRequest.Produce,
     LogRequest.ListFetchRanges, ArchiveMessage.UploadEntries, ArchiveMessage.UploadBlob,
     ArchiveMessage.ReadStoreMarkers, ArchiveMessage.DescribeHost,
-    LogRequest.RenewShards, LogRequest.Control, LogRequest.Inspect, LogRequest.Subscribe, LogRequest.CallController {
+    LogRequest.ClaimProducer, LogRequest.RenewShards, LogRequest.Control, LogRequest.Inspect, LogRequest.Subscribe,
+    LogRequest.CallController {
   /** The value of {@link Append#firstNumber} and {@link Append#lastNumber} for records without numbers. */
   long NO_NUMBER = -1;
 
@@ -78,9 +79,11 @@ public sealed interface LogRequest extends Message
    * @param acknowledgedEndOffset the end of the producer's previous batch, if the sender knows that this batch follows
    *        it and repeats no earlier record; otherwise {@link #NO_PENDING_PREDECESSOR} or 0
    * @param assignedSequence replaces the producer and the sequence of the header
+   * @param claim if it does not hold, the batch is refused with {@code REPLICA_UNAVAILABLE}. Needs format 4
    */
   @WireTag(95)
-  record Produce(long logId, long acknowledgedEndOffset, Optional<ProducerSequence> assignedSequence)
+  record Produce(long logId, long acknowledgedEndOffset, Optional<ProducerSequence> assignedSequence,
+      Optional<ProducerClaim> claim)
       implements
         LogRequest {
     /** The producer will send no batch with a lower sequence. */
@@ -88,9 +91,21 @@ public sealed interface LogRequest extends Message
 
     /** Leaves the batch's position to its header alone. */
     public Produce(long logId) {
-      this(logId, 0, Optional.empty());
+      this(logId, 0, Optional.empty(), Optional.empty());
     }
   }
+
+  /**
+   * Makes the leader refuse the batches that name an earlier claim on a Kafka producer. Needs format 4.
+   *
+   * @param claimId 0 asks for a new claim, which {@link SessionResponse.ProducerClaimed} names. Any other value is
+   *        confirmed by a {@link SessionResponse.ProducerDescribed} that includes every batch admitted so far
+   */
+  @WireTag(171)
+  record ClaimProducer(long logId, long producerId, long claimId) implements LogRequest {}
+
+  /** Holds while it is the leader's latest claim on the producer, and at most {@code maxAgeNanos} old by its clock. */
+  record ProducerClaim(long claimId, long maxAgeNanos) {}
 
   /**
    * Asks what a Kafka client has fetched from the node. Answered with {@link ReadResponse.FetchRangeList}. Needs format

@@ -64,6 +64,10 @@ public sealed interface SessionResponse extends Response {
   @WireTag(149)
   record ProducerDescribed(int epoch, List<Long> baseOffsets, int nextSequence) implements SessionResponse {}
 
+  /** A {@code claimId} of 0 says that the claim to confirm was replaced. */
+  @WireTag(172)
+  record ProducerClaimed(long claimId) implements SessionResponse {}
+
   @WireTag(133)
   record SessionList(List<SessionInfo> sessions) implements SessionResponse {}
 

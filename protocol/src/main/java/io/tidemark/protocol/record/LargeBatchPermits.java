@@ -7,9 +7,9 @@ import java.util.concurrent.Semaphore;
  * four times the largest batch, and the size is known only after the decompression. A holder must wait for nothing.
  */
 public final class LargeBatchPermits {
-  private static final long HEAP_BYTES_PER_PERMIT = 256 << 20;
-  private static final Semaphore PERMITS =
-      new Semaphore((int) Math.max(1, Math.min(64, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_PERMIT)), true);
+  /** One for each 256 MiB of heap. */
+  public static final int PERMIT_COUNT = (int) Math.max(1, Math.min(64, Runtime.getRuntime().maxMemory() >> 28));
+  private static final Semaphore PERMITS = new Semaphore(PERMIT_COUNT, true);
 
   private LargeBatchPermits() {}
 

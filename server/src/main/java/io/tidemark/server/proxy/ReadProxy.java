@@ -58,7 +58,8 @@ public final class ReadProxy {
             new SplittableRandom(random.nextLong()));
     backlogClient = new AsyncClient(network, loop, config.bootstrap(),
         options.readWindowBytes(BacklogCursor.LARGE_WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));
-    resources = new NodeResources(limits, loop, READ_STALL_SECONDS);
+    // A proxy takes no batches, and its caches need most of a node's share for those.
+    resources = new NodeResources(limits, loop, READ_STALL_SECONDS, limits.directBytes() / 32);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
     announcer = new Announcer(client);
     BooleanSupplier isMemoryLow = () -> network.getAllocator() instanceof ByteBufAllocatorMetricProvider pool

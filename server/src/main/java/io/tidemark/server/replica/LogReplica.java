@@ -164,13 +164,12 @@ public final class LogReplica {
 
   public void submitBatch(Proposal.Batch batch) {
     boolean hasKeys = hashesKeys;
-    MemoryQuota.Reservation reservation = services.resources().getRequestQuota()
-        .tryOverdraw(
-            batch.getSize() + (hasKeys ? (long) KeyHashes.QUOTA_BYTES_PER_RECORD * batch.getRecordCount() : 0));
+    MemoryQuota.Reservation reservation = services.resources().getRequestQuota().tryOverdraw(
+        batch.getSize() + (hasKeys ? (long) KeyHashes.QUOTA_BYTES_PER_RECORD * batch.getRecordCount() : 0));
     long arrivalNanos = eventLoop.getNanoTime();
     KeyHashes keyHashes = hasKeys && reservation != null ? new KeyHashes(batch.bytes()) : null;
     var timedBatch = new Proposal.Batch(batch.append(), batch.bytes(), batch.largestRecordBytes(), batch.conditions(),
-        keyHashes, response -> {
+        keyHashes, batch.claim(), response -> {
           if (reservation != null) {
             reservation.close();
           }
@@ -191,6 +190,11 @@ public final class LogReplica {
       batch.bytes().release();
       timedBatch.onResponse().accept(createUnavailableFailure());
     });
+  }
+
+  public void claimProducer(LogRequest.ClaimProducer request, Responder responder) {
+    submit(current -> current.getReplica().claimProducer(request, responder::respond),
+        () -> responder.respond(createUnavailableFailure()));
   }
 
   private void proposeBatch(Replica replica, Proposal.Batch batch) {

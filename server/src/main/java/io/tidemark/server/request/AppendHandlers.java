@@ -33,6 +33,8 @@ final class AppendHandlers {
             context.responder())));
     table.addUncountedHandler(LogRequest.Produce.class, (request, context) -> routeBatch(request, context,
         replica -> ProducerBatches.submitBatch(replica, request, context.payload(), context.responder())));
+    table.addHandler(LogRequest.ClaimProducer.class, (request, context) -> context.client().getRouter()
+        .routeRequest(request, context, replica -> replica.claimProducer(request, context.responder())));
   }
 
   private static void routeBatch(LogRequest request, RequestContext context, Consumer<LogReplica> validateAndSubmit) {

@@ -12,6 +12,7 @@ import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.ProducerBatch;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.runtime.Responder;
+import java.util.List;
 import java.util.Objects;
 
 /** Proposes the batches of Kafka producers. */
@@ -42,6 +43,7 @@ final class ProducerBatches {
       batch = batch.withSequence(assigned.producerId(), assigned.sequence());
     }
     LogRequest.Append append = ProducerTable.createAppend(request.logId(), batch, request.acknowledgedEndOffset());
-    replica.submitBatch(new Proposal.Batch(append, bytes.retain(), batch.largestRecordBytes(), responder::respond));
+    replica.submitBatch(new Proposal.Batch(append, bytes.retain(), batch.largestRecordBytes(), List.of(), null,
+        request.claim(), responder::respond));
   }
 }

@@ -40,11 +40,16 @@ public final class NodeResources {
 
   /** A reader that holds memory for which others wait is disconnected after {@code readStallSeconds}. */
   public NodeResources(ResourceLimits limits, EventLoop timerLoop, int readStallSeconds) {
+    this(limits, timerLoop, readStallSeconds, limits.directBytes() / 8);
+  }
+
+  /** Has {@code requestBytes} of direct memory for incoming frames. */
+  public NodeResources(ResourceLimits limits, EventLoop timerLoop, int readStallSeconds, long requestBytes) {
     this.limits = limits;
     replicaLimit = new ReplicaLimit(limits);
     replicationMemory =
         new AtomicReplicationMemory(limits.directBytes() / 8, limits.heapBytes() / 8, limits.heapBytes() / 6);
-    requestQuota = new MemoryQuota(limits.directBytes() / 8, timerLoop);
+    requestQuota = new MemoryQuota(requestBytes, timerLoop);
     maxDelayedBytes = limits.directBytes() / 16;
     readQuota = new MemoryQuota(limits.directBytes() / 4, timerLoop, readStallSeconds);
     catalogReadQuota = new MemoryQuota(Long.MAX_VALUE, timerLoop);

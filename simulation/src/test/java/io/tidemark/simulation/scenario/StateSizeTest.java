@@ -1,6 +1,7 @@
 package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.StateBudget;
@@ -11,6 +12,7 @@ import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
@@ -20,13 +22,17 @@ import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
+import java.math.BigInteger;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,7 +127,7 @@ class StateSizeTest extends MoveScenario {
   }
 
   @Test
-  void forgetsLargeAnswersAndRefusesManifestsThatNoCutNeeds() {
+  void refusesManifestsThatNoCutNeeds() {
     limitHeap();
     producer.appendRecord();
 
@@ -135,6 +141,65 @@ class StateSizeTest extends MoveScenario {
     assertThat(responses.get(100)).isInstanceOf(SnapshotResponse.SnapshotPublished.class);
     assertThat(commitOrRefuse(new SnapshotCommand.PublishExternalSnapshot(1, "other", "s3://x", 1, "")))
         .matches(StateSizeTest::isLimitExceeded);
+  }
+
+  @Test
+  void refusesAnonymousSessionsBeyondTheBudgetAndExpiresNone() {
+    limitHeap();
+    long oldestId = openSession();
+    List<Response> responses = IntStream.range(0, 12).boxed()
+        .flatMap(_ -> openSessions("operator", Collections.nCopies(100, "")).stream()).toList();
+
+    assertThat(responses.getLast()).matches(StateSizeTest::isLimitExceeded);
+    assertThat(getBudget(nodeE).getUsedBytes()).isLessThan(getBudget(nodeE).getLimitBytes() * 5 / 4);
+    assertThat(cluster.awaitResult(sendBatch(cluster.awaitLeader(logId), oldestId, 0, 1)))
+        .isInstanceOf(SessionResponse.Appended.class);
+  }
+
+  @Test
+  void refusesLargeCommandsBeyondTheBudgetAndForgetsNoAnswer() {
+    limitHeap();
+    Random random = new Random(1);
+    long firstToken = lastToken + 1;
+    List<Response> responses = IntStream.range(0, 500).mapToObj(_ -> {
+      cluster.runFor(Duration.ofMillis(20));
+      String uri = "s3://" + new BigInteger(9000, random).toString(36);
+      return cluster.awaitResult(sendRequest(cluster.awaitLeader(logId), new LogRequest.Control(logId, ++lastToken,
+          "operator", new SnapshotCommand.PublishExternalSnapshot(0, "", uri, 1, ""),
+          getCommittedLog().getCommitIndex() + 1)));
+    }).toList();
+
+    assertThat(responses.getLast()).matches(StateSizeTest::isLimitExceeded);
+    assertThat(getBudget(nodeE).getUsedBytes()).isLessThan(getBudget(nodeE).getLimitBytes() * 5 / 4);
+    assertThat(nodeE.findReplica(logId).orElseThrow().remembersToken(firstToken)).isTrue();
+    assertThat(commitOrRefuse(new PolicyCommand.Trim(0))).matches(response -> !isLimitExceeded(response));
+  }
+
+  @Test
+  void delaysCommandsWhileTheirDecisionsOutpaceTheSealingOfPages() {
+    List<String> names = List.of("a", "b", "c", "d");
+    names.forEach(name -> commitCommand(new ConsumerCommand.RegisterConsumer(name, 0, false, "", "", Optional.empty(),
+        RecordFilter.ALL, 1024, false)));
+    Stream.<Command>concat(names.stream().map(name -> new ConsumerCommand.EvictConsumer(name, "test")),
+        names.stream().map(ConsumerCommand.UnregisterConsumer::new)).map(command -> sendCommand(nodeA, command))
+        .toList().forEach(cluster::awaitResult);
+
+    assertThat(commitOrRefuse(new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", "5"))))
+        .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED));
+    openSession();
+    updateSettings(Map.of("snapshots-per-kind", "5"));
+  }
+
+  @Test
+  void expectedToFailKeepsAFollowerWithASmallerHeapWithinItsBudget() {
+    nodeE.setResourceLimits(new ResourceLimits(HEAP_BYTES, Long.MAX_VALUE, Long.MAX_VALUE));
+    restartNode(nodeE);
+    cluster.runFor(OBSERVATION_TIME);
+    IntStream.range(0, 20).forEach(_ -> openSessions("operator", Collections.nCopies(100, "")));
+
+    StateBudget budget = getBudget(nodeE);
+    assertThatThrownBy(() -> assertThat(budget.getUsedBytes()).isLessThan(2 * budget.getLimitBytes()))
+        .isInstanceOf(AssertionError.class);
   }
 
   private Response commitOrRefuse(Command command) {

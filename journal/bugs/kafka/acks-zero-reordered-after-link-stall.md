@@ -1,0 +1,17 @@
+# A stalled link reordered records with acks=0
+
+**Found by** an independent model-run test of the Kafka clients.
+
+**How it showed.** The log had record 259, and then record 80.
+
+**Cause.** The forwarding node gave up after 5 s and closed the connection. The client continued at the leader, while the forwarded batches were still in transit.
+
+**Fix.** A forwarded batch names a claim and a maximum age of it, which the leader checks by its own clock. The node closes the connection only once all its unanswered attempts have expired.
+
+**Failed attempt.** The age was first measured by the consensus clock, which stops while a log sleeps.
+
+**Not covered.** A client that moves to another broker by itself, as after new metadata, overtakes batches that have been in transit for less than 5 s. Nothing links its two connections.
+
+**Cost.** One round trip before a connection's first forwarded batch for a log. The close can take up to 5 s longer. It needs format 4.
+
+**Test.** `ProducerClaimsTest`, and the script `acks-zero-reordered-after-link-stall`.

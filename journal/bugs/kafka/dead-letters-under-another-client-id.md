@@ -1,0 +1,15 @@
+# Connect's dead letters were lost under another client id
+
+**Found by** an independent model-run test of the Kafka clients.
+
+**How it showed.** With `producer.client.id` set, every dead letter was refused, and the sink's checkpoint passed them.
+
+**Cause.** The listener [recognizes that producer](connect-dead-letters-refused.md) by its default client id.
+
+**Fix.** A log that Connect's `connector-dlq-adminclient-` creates gets `allow-non-idempotent`.
+
+**Open** for a queue that exists already. That admin client then names no topic. Admitting every producer of its host would also admit source connectors without idempotence, and a retriable error does not hold the sink's checkpoint.
+
+**Cost.** Any producer may write to that log without idempotence.
+
+**Test.** `ProduceTest.storesDeadLettersUnderAnyClientIdInAQueueThatConnectHasCreated`.

@@ -1,0 +1,49 @@
+package io.tidemark.kafka.data;
+
+import io.netty.buffer.ByteBuf;
+import java.util.function.Consumer;
+
+/**
+ * The content of a batch in constant space. The hashes are made of the records' {@link StoredRecords.Digest}s.
+ *
+ * @param orderedHash depends on the order of the records
+ * @param hashSum adds up to the same value however the records are divided among batches
+ */
+record BatchSummary(int sequence, long timestamp, int recordCount, int keylessCount, long orderedHash, long hashSum,
+    long firstHash, long lastHash) {
+  private static final class Accumulator implements Consumer<StoredRecords.Digest> {
+    int recordCount;
+    int keylessCount;
+    long orderedHash;
+    long hashSum;
+    long firstHash;
+    long lastHash;
+
+    @Override
+    public void accept(StoredRecords.Digest digest) {
+      lastHash = digest.hash();
+      firstHash = recordCount++ == 0 ? lastHash : firstHash;
+      keylessCount += digest.hasKey() ? 0 : 1;
+      orderedHash = orderedHash * 31 + lastHash;
+      hashSum += lastHash;
+    }
+  }
+
+  /** Throws as {@link StoredRecords#visitDigests} does. */
+  static BatchSummary summarizeBatch(ByteBuf batch) {
+    var totals = new Accumulator();
+    StoredRecords.visitDigests(batch, totals);
+    var header = ProduceHandler.readHeader(batch);
+    return new BatchSummary(header.sequence(), header.firstTimestamp(), totals.recordCount, totals.keylessCount,
+        totals.orderedHash, totals.hashSum, totals.firstHash, totals.lastHash);
+  }
+
+  int getNextSequence() {
+    return (sequence + recordCount) & Integer.MAX_VALUE;
+  }
+
+  /** Ignores the timestamp, which kafkajs changes for a retry. */
+  boolean isSameBatch(BatchSummary other) {
+    return sequence == other.sequence && recordCount == other.recordCount && orderedHash == other.orderedHash;
+  }
+}

@@ -1,0 +1,209 @@
+package io.tidemark.kafka.data;
+
+import io.netty.buffer.ByteBuf;
+import io.tidemark.client.internal.ConcurrentCalls;
+import io.tidemark.kafka.access.BatchScan;
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.kafka.wire.Partition;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One connection's claims on a kafkajs producer in all partitions of a topic. A check claims every partition, and only
+ * then confirms each claim and reads the producer's last batch. Of two connections, one thus sees the other's batches,
+ * or has its own refused. Used on the connection's loop.
+ */
+final class ClaimedTopic {
+  /** A client that sends one assignment this often in a row does not rotate, and repeats its records on purpose. */
+  private static final int MAX_UNCHANGED_ATTEMPTS = 3;
+
+  /** The producer's last batch in partition {@code index}. */
+  private record LastBatch(int index, long logId, BatchSummary summary) {}
+
+  private final Caller caller;
+  private final String name;
+  private final long producerId;
+  private final Map<Long, Long> claimIdsByLogId = new ConcurrentHashMap<>();
+  /** The last batches that are known to belong to an earlier send than the current one. */
+  private final Set<LastBatch> settledBatches = new HashSet<>();
+  private boolean needsCheck = true;
+  private Map<Integer, BatchSummary> refusedBatches = Map.of();
+  private int unchangedAttemptCount;
+  /** Whether the client has reused the sequence of a stored batch, so that only its first assignment can pass. */
+  private boolean isProvenRetry;
+  /** The number of Metadata requests when a possibly abandoned request was first refused. */
+  private long refusalMetadataCount = Long.MAX_VALUE;
+
+  ClaimedTopic(Caller caller, String name, long producerId) {
+    this.caller = caller;
+    this.name = name;
+    this.producerId = producerId;
+  }
+
+  long getProducerId() {
+    return producerId;
+  }
+
+  /** A log that was not claimed gets a claim that it refuses. */
+  LogRequest.ProducerClaim getClaim(long logId) {
+    return new LogRequest.ProducerClaim(claimIdsByLogId.getOrDefault(logId, 0L), Long.MAX_VALUE);
+  }
+
+  void requireCheck() {
+    needsCheck = true;
+  }
+
+  /** Completes with a failure if another assignment of the request's records may be stored. */
+  CompletableFuture<Response> checkBatches(int partitionCount, List<Partition<ByteBuf>> batches,
+      List<Partition<BatchSummary>> summaries) {
+    if (!needsCheck) {
+      return CompletableFuture.completedFuture(Response.DONE);
+    }
+    Set<LastBatch> lastBatches = ConcurrentHashMap.newKeySet();
+    Map<Integer, BatchSummary> sent =
+        summaries.stream().collect(Collectors.toMap(Partition::index, Partition::value, (first, _) -> first));
+    claimIdsByLogId.clear();
+    CompletableFuture<Response> read =
+        Futures.chainResponse(callPartitions(partitionCount, (_, log) -> claimLog(log)), Response.class,
+            _ -> callPartitions(partitionCount, (index, log) -> readLastBatch(index, log, lastBatches)));
+    return Futures.chainResponse(read, Response.class, _ -> findRepeatedBatches(batches, lastBatches)
+        .thenApplyAsync(repeated -> finishCheck(sent, lastBatches, repeated), caller.getChannel()));
+  }
+
+  /** The batch itself gets a permanent failure from its log. */
+  static Response ignorePermanentFailure(Response response) {
+    return KafkaError.fromResponse(response, KafkaError.REQUEST_TIMED_OUT,
+        KafkaError.NONE) == KafkaError.REQUEST_TIMED_OUT ? response : Response.DONE;
+  }
+
+  private CompletableFuture<Response> callPartitions(int partitionCount,
+      BiFunction<Integer, Response.LogLocation, CompletableFuture<Response>> operation) {
+    return ConcurrentCalls.callEach(IntStream.range(0, partitionCount).boxed().toList(),
+        index -> caller.callLog(new Partition<>(name, index, name), log -> operation.apply(index, log))
+            .thenApply(ClaimedTopic::ignorePermanentFailure))
+        .thenApply(RedistributionGuard::selectFailure);
+  }
+
+  private CompletableFuture<Response> claimLog(Response.LogLocation log) {
+    return caller.claimProducer(log, producerId, 0).thenApply(response -> {
+      if (response instanceof SessionResponse.ProducerClaimed(long claimId)) {
+        claimIdsByLogId.put(log.logId(), claimId);
+      }
+      return response;
+    });
+  }
+
+  private CompletableFuture<Response> readLastBatch(int index, Response.LogLocation log, Set<LastBatch> lastBatches) {
+    CompletableFuture<Response> confirmation =
+        caller.claimProducer(log, producerId, claimIdsByLogId.getOrDefault(log.logId(), -1L))
+            .thenApply(response -> response instanceof SessionResponse.ProducerClaimed
+                ? Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
+                    "log '" + log.name() + "' has replaced the claim on producer " + producerId + "; retry the request")
+                : response);
+    return Futures.chainResponse(confirmation,
+        SessionResponse.ProducerDescribed.class, producer -> producer.baseOffsets().isEmpty()
+            ? CompletableFuture.completedFuture(Response.DONE)
+            : BatchScan.scanLog(caller, log.logId(), producer.baseOffsets().getLast(), 0, (batch, _, _) -> {
+              lastBatches.add(new LastBatch(index, log.logId(), BatchSummary.summarizeBatch(batch)));
+              return false;
+            }));
+  }
+
+  /** Completes with those of {@code lastBatches} whose first and last record are in {@code batches}. */
+  private CompletableFuture<List<LastBatch>> findRepeatedBatches(List<Partition<ByteBuf>> batches,
+      Set<LastBatch> lastBatches) {
+    Set<Long> missingHashes = ConcurrentHashMap.newKeySet();
+    lastBatches.forEach(last -> missingHashes.addAll(List.of(last.summary().firstHash(), last.summary().lastHash())));
+    return Futures.mapAll(batches, batch -> caller.decodeBatch(batch.value(), bytes -> {
+      StoredRecords.visitDigests(bytes, digest -> missingHashes.remove(digest.hash()));
+      return bytes;
+    })).thenApply(_ -> lastBatches.stream().filter(last -> !missingHashes.contains(last.summary().firstHash())
+        && !missingHashes.contains(last.summary().lastHash())).toList());
+  }
+
+  private Response finishCheck(Map<Integer, BatchSummary> sent, Set<LastBatch> lastBatches, List<LastBatch> repeated) {
+    long timestamp = sent.values().stream().mapToLong(BatchSummary::timestamp).max().orElse(0);
+    if (mayBeAbandoned(timestamp, lastBatches)) {
+      return Failure.of(ErrorCode.SEQUENCE_GAP, "the request is older than stored records of producer " + producerId
+          + ", which may have abandoned it; retry it");
+    }
+    settledBatches.retainAll(lastBatches);
+    settleBatches(sent, timestamp, repeated);
+    List<LastBatch> conflicts =
+        repeated.stream().filter(last -> !settledBatches.contains(last) && !isResent(last, sent)).toList();
+    boolean isDuplicate = repeated.stream().filter(last -> isResent(last, sent)).count() == sent.size();
+    isProvenRetry |= conflicts.stream().anyMatch(last -> sent.containsKey(last.index()));
+    unchangedAttemptCount = hasSameAssignment(sent, refusedBatches) ? unchangedAttemptCount + 1 : 1;
+    if (conflicts.isEmpty() || isDuplicate || !isProvenRetry && unchangedAttemptCount >= MAX_UNCHANGED_ATTEMPTS) {
+      lastBatches.stream().filter(last -> !isResent(last, sent)).forEach(settledBatches::add);
+      needsCheck = false;
+      isProvenRetry = false;
+      refusedBatches = Map.of();
+      refusalMetadataCount = Long.MAX_VALUE;
+      return Response.DONE;
+    }
+    refusedBatches = sent;
+    LastBatch latest = conflicts.stream().max(Comparator.comparingLong(last -> last.summary().timestamp())).get();
+    int recordCount = sent.values().stream().mapToInt(BatchSummary::recordCount).sum();
+    // A probe would hide the partitions of records with a key, and those of a first assignment with several batches.
+    if (latest.summary().recordCount() == recordCount && (isProvenRetry || unchangedAttemptCount == 1)
+        || !isProvenRetry && unchangedAttemptCount == 1
+            && sent.values().stream().mapToInt(BatchSummary::keylessCount).sum() == recordCount) {
+      caller.getPartitionProbes().addProbe(name, latest.index());
+    }
+    return Failure.of(ErrorCode.SEQUENCE_GAP, "partition " + latest.index() + " of log '" + name
+        + "' may have stored records of this request already; retry it with that assignment");
+  }
+
+  /**
+   * A request that was delayed on its way here is older than the client's later batches. So is one with timestamps of
+   * the application, whose client then answers a refusal with a Metadata request, sooner or later on this connection.
+   */
+  private boolean mayBeAbandoned(long timestamp, Set<LastBatch> lastBatches) {
+    if (lastBatches.stream().allMatch(last -> last.summary().timestamp() <= timestamp)) {
+      return false;
+    }
+    long metadataCount = caller.getPartitionProbes().getMetadataRequestCount();
+    refusalMetadataCount = Math.min(refusalMetadataCount, metadataCount);
+    return metadataCount == refusalMetadataCount;
+  }
+
+  /**
+   * The client continues after a batch only once its whole send is acknowledged, and with it all earlier sends. A
+   * retry has either a later timestamp than every stored batch, or that of its first attempt.
+   */
+  private void settleBatches(Map<Integer, BatchSummary> sent, long timestamp, List<LastBatch> repeated) {
+    repeated.stream().filter(last -> sent.containsKey(last.index())
+        && sent.get(last.index()).sequence() == last.summary().getNextSequence()).forEach(settledBatches::add);
+    long settledTimestamp = repeated.stream().filter(settledBatches::contains)
+        .mapToLong(last -> last.summary().timestamp()).filter(settled -> settled < timestamp).max()
+        .orElse(Long.MIN_VALUE);
+    repeated.stream().filter(last -> last.summary().timestamp() < settledTimestamp).forEach(settledBatches::add);
+  }
+
+  private static boolean isResent(LastBatch last, Map<Integer, BatchSummary> sent) {
+    return sent.containsKey(last.index()) && sent.get(last.index()).isSameBatch(last.summary());
+  }
+
+  private static boolean hasSameAssignment(Map<Integer, BatchSummary> batches, Map<Integer, BatchSummary> others) {
+    return batches.keySet().equals(others.keySet())
+        && batches.entrySet().stream()
+            .allMatch(batch -> batch.getValue().isSameBatch(Objects.requireNonNull(others.get(batch.getKey()))));
+  }
+}
