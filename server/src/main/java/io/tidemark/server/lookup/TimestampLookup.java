@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the first record with a given timestamp or a later one: among the records that precede the
- * {@link TimestampIndex}, and then by that index. Stored records below the floor count too, and make the lookup fail.
+ * {@link TimestampIndex}, and then by that index. Stored records below the floor count too, and make the lookup fail,
+ * unless they are {@link FutureTimestamps}.
  */
 final class TimestampLookup {
   private static final int READ_BYTES = 256 << 10;
@@ -41,16 +42,20 @@ final class TimestampLookup {
   private final Replica replica;
   private final RaftReplica raft;
   private final UnindexedTimestamps unindexed;
+  private final ScannedRanges scannedRanges;
   private final long minTimestamp;
   private final Consumer<Response> onResponse;
   private final long endOffset;
   private final long firstIndexedOffset;
   private long nextOffset;
+  /** Whether the lookup has passed a future timestamp, behind which the index locates nothing. */
+  private boolean hasIgnoredRecord;
 
-  TimestampLookup(ReplicaContext context, UnindexedTimestamps unindexed, long minTimestamp,
+  TimestampLookup(ReplicaContext context, UnindexedTimestamps unindexed, ScannedRanges scannedRanges, long minTimestamp,
       Consumer<Response> onResponse) {
     this.context = context;
     this.unindexed = unindexed;
+    this.scannedRanges = scannedRanges;
     this.minTimestamp = minTimestamp;
     this.onResponse = onResponse;
     replica = context.replica();
@@ -104,7 +109,7 @@ final class TimestampLookup {
   private void bisectCheckpoints(List<LogTail> starts, long fromOffset) {
     if (starts.isEmpty()) {
       nextOffset = fromOffset;
-      scanRecords(endOffset, () -> onResponse.accept(ReadResponse.TimestampFound.NONE));
+      skipDeletedRecords(() -> scanRecords(endOffset, () -> onResponse.accept(ReadResponse.TimestampFound.NONE)));
       return;
     }
     int middle = starts.size() / 2;
@@ -128,7 +133,27 @@ final class TimestampLookup {
     });
   }
 
+  /** Moves {@link #nextOffset} to the stored records if the deleted ones match by a future timestamp. */
+  private void skipDeletedRecords(Runnable onDone) {
+    LogTail start = raft.getSegments().getFirstStart();
+    if (nextOffset >= start.getEndOffset()) {
+      onDone.run();
+      return;
+    }
+    context.store().readCheckpoint(start.getIndex(), checkpoint -> {
+      if (checkpoint.flatMap(LogTimes::decodeCheckpoint).filter(times -> FutureTimestamps
+          .isIgnored(times.timestamps().getMaxTimestamp(), start.timeMillis(), minTimestamp)).isPresent()) {
+        hasIgnoredRecord = true;
+        nextOffset = start.getEndOffset();
+      }
+      onDone.run();
+    });
+  }
+
   private void scanRecords(long toOffset, Runnable onNoMatch) {
+    if (hasIgnoredRecord) {
+      nextOffset = scannedRanges.skipOlderRecords(nextOffset, minTimestamp);
+    }
     if (nextOffset >= toOffset) {
       onNoMatch.run();
     } else if (nextOffset < LocalFloor.of(raft.getSegments()).offset()) {
@@ -156,7 +181,8 @@ final class TimestampLookup {
       ByteBuf batches = DataEntries.retainBatches(entry, nextOffset);
       try {
         while (batches.isReadable()) {
-          Response found = searchBatch(batches.readSlice(RecordBatches.getSize(batches, batches.readerIndex())));
+          Response found = searchBatch(batches.readSlice(RecordBatches.getSize(batches, batches.readerIndex())),
+              entry.header().timeMillis());
           if (found != null || context.eventLoop().getNanoTime() - startNanos > TIME_SLICE_NANOS) {
             return found;
           }
@@ -173,14 +199,17 @@ final class TimestampLookup {
     return null;
   }
 
-  private @Nullable Response searchBatch(ByteBuf batch) {
+  private @Nullable Response searchBatch(ByteBuf batch, long appendMillis) {
     boolean isIndexed = nextOffset >= firstIndexedOffset;
     Response found = null;
-    if (!isIndexed || ProducerHeader.readHeader(batch, 0).maxTimestamp() >= minTimestamp) {
-      long maxTimestamp = Long.MIN_VALUE;
+    long maxTimestamp = isIndexed ? ProducerHeader.readHeader(batch, 0).maxTimestamp() : Long.MIN_VALUE;
+    if (!isIndexed || maxTimestamp >= minTimestamp) {
       for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
         maxTimestamp = Math.max(maxTimestamp, cursor.getTimestamp());
-        if (found == null && cursor.getTimestamp() >= minTimestamp) {
+        if (cursor.getOffset() < raft.getWatermarks().getFloor().offset()
+            && FutureTimestamps.isIgnored(cursor.getTimestamp(), appendMillis, minTimestamp)) {
+          hasIgnoredRecord = true;
+        } else if (found == null && cursor.getTimestamp() >= minTimestamp) {
           found = new ReadResponse.TimestampFound(cursor.getOffset(), cursor.getTimestamp());
         }
       }
@@ -189,6 +218,9 @@ final class TimestampLookup {
       }
     }
     nextOffset = RecordBatches.getEndOffset(batch, 0);
+    if (hasIgnoredRecord) {
+      scannedRanges.addBatch(RecordBatches.getBaseOffset(batch, 0), nextOffset, maxTimestamp, batch.readableBytes());
+    }
     return found;
   }
 

@@ -16,6 +16,7 @@ public final class TimestampLookups {
 
   private final ReplicaContext context;
   private final Deque<Request> requests = new ArrayDeque<>();
+  private final ScannedRanges scannedRanges = new ScannedRanges();
   private @Nullable UnindexedTimestamps unindexed;
 
   public TimestampLookups(ReplicaContext context) {
@@ -39,7 +40,8 @@ public final class TimestampLookups {
     if (unindexed == null || unindexed.getEndOffset() < storedStart.getEndOffset()) {
       unindexed = new UnindexedTimestamps(storedStart);
     }
-    new TimestampLookup(context, unindexed, requests.getFirst().minTimestamp(), response -> {
+    scannedRanges.removeRangesBelow(storedStart.getEndOffset());
+    new TimestampLookup(context, unindexed, scannedRanges, requests.getFirst().minTimestamp(), response -> {
       // A lookup that a deletion has overtaken is repeated, since its record may still be stored.
       if (!(response instanceof Failure) || storedStart.equals(getStoredStart())) {
         requests.getFirst().responder().respond(response);

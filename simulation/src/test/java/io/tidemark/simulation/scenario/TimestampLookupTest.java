@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares lookups by record timestamp with a search of all records that were ever appended. */
@@ -79,6 +80,34 @@ class TimestampLookupTest extends TimeLookupScenario {
     runUntil("the deletion of archived segments", () -> getStatus(nodeE).firstStoredOffset() > 12);
 
     assertAllLookups();
+  }
+
+  /** At a floor of 2 the record is still stored. */
+  @ParameterizedTest
+  @CsvSource({"2, false", "8, false"})
+  void ignoresACutRecordWithAFutureTimestamp(long floorOffset, boolean isArchived) {
+    upgradeAllNodes();
+    appendRecord(getTimeMillis());
+    appendRecord(getTimeMillis() + Duration.ofDays(365).toMillis());
+    List<Long> times = new ArrayList<>(List.of(0L, 0L));
+    while (times.size() < 24) {
+      cluster.runFor(Duration.ofMillis(100));
+      times.add(getTimeMillis());
+      appendRecord(times.getLast());
+    }
+    assertThat(findOffset(new Query.FindTimestamp(times.get(10)))).isEqualTo(1);
+    trimTo(floorOffset);
+    if (isArchived) {
+      updateSettings(
+          Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval", "200ms", "retain-bytes", "32KiB"));
+      runUntil("the deletion of archived segments", () -> getStatus(nodeE).firstStoredOffset() > 12);
+    }
+
+    for (int offset : List.of(23, 10, 22, 11)) {
+      assertThat(findOffset(new Query.FindTimestamp(times.get(offset)))).isEqualTo(offset);
+    }
+    assertThat(findOffset(new Query.FindTimestamp(times.getLast() + 1))).isEqualTo(NO_RECORD);
+    assertThat(findOffset(new Query.FindTimestamp(times.get((int) floorOffset - 1)))).isEqualTo(BELOW_FLOOR);
   }
 
   private void upgradeAllNodes() {
