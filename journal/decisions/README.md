@@ -125,3 +125,4 @@
 | [250 One history per instance](250-archive-instances.md) | When a log forks its archive, and which instances a restore omits |
 | [255 The state has a budget per node](255-state-budget.md) | What a log forgets or refuses when its node is short of heap |
 | [270 Rights in the archive](270-archived-rights.md) | Which grants, tokens and quotas a restore selects |
+| [282 Limits of Kafka consumers](282-limits-of-kafka-consumers.md) | What no response can change in a client |

@@ -6,13 +6,18 @@
 
 **Cause.** Without a rebalance callback, librdkafka joins again on its own thread. The old commit then has the new generation.
 
-**Fix.** `LostMembers` notes the members that were removed without leaving. A member that may be such a client cannot move a rewound checkpoint forward until `consumer resume`,
-or until it commits less than it did before on the same connection. kafka-clients, kafkajs and Sarama join only between two deliveries, and are exempt.
+**Fix.** `LostMembers` notes the members that were removed without leaving. A member that may be such a client cannot move a rewound checkpoint forward without `ReplayEvidence`:
 
-**Rejected, not built.** Fetches as evidence: librdkafka also fetches in the background, so it has read the rewound records before the old commit arrives.
+- It commits less than it did before on the same connection.
+- It commits a record that was appended after its join.
+- It has stayed for longer than `max.poll.interval.ms`, so its application has polled. It must then join once more, which discards the offsets that its client has stored.
 
-**Failed attempt.** The first version dated the loss of an earlier coordinator's members at the next join, and so refused the first member under each coordinator.
+**Rejected, not built.** Fetches as evidence: librdkafka also fetches in the background, so it has read the rewound records before the old commit arrives. An offset below a refused one: parallel
+workers commit out of order. Time alone: with several partitions, a stored old offset outlives any number of polls.
 
-**Cost.** A running member whose first commit after the rewind reaches its old offset, as an automatic commit of a short replay does, needs `consumer resume`. One query per lease.
+**Failed attempts.** The first version dated the loss of an earlier coordinator's members at the next join, and so refused the first member under each coordinator. The second had only the first kind
+of evidence, so automatic commits usually needed `consumer resume`.
+
+**Cost.** On an idle log, a member that replays to its old offset before it commits is refused for `max.poll.interval.ms`, and then replays again, unless an operator resumes it. One query per lease.
 
 **Test.** `RewoundMemberTest`.

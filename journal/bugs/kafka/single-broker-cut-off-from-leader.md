@@ -10,4 +10,4 @@
 
 **Cost.** One more hop while no leader qualifies.
 
-**Test.** Run only with real processes.
+**Test.** `CutLinkTest`.

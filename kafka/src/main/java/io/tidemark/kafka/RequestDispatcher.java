@@ -5,6 +5,7 @@ import io.tidemark.kafka.access.ProxyBrokers;
 import io.tidemark.kafka.data.FetchHandler;
 import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.group.GroupListHandler;
+import io.tidemark.kafka.group.HiddenRefusals;
 import io.tidemark.kafka.group.LateCommitGuard;
 import io.tidemark.kafka.group.MembershipHandler;
 import io.tidemark.kafka.group.ObservedEpochs;
@@ -44,7 +45,7 @@ final class RequestDispatcher implements Dispatcher {
     ObservedEpochs observedEpochs = new ObservedEpochs();
     var guard = new LateCommitGuard(software == ClientSoftware.JAVA, caller.getChannel()::isClosed);
     offsets = new OffsetHandler(listener.coordinator(), caller, listener.refusals(), observedEpochs, guard,
-        new TopicRegistrations(caller));
+        new TopicRegistrations(caller), new HiddenRefusals(listener.cluster().getEventLoop()::getNanoTime));
     groupLists = new GroupListHandler(listener.cluster(), listener.coordinator(), caller, observedEpochs);
   }
 

@@ -137,6 +137,14 @@ final class Requests {
     return member;
   }
 
+  /** kafkajs is known by the name of its assignor. */
+  static JoinGroupRequestData createKafkajsJoin(String group, String log) {
+    JoinGroupRequestData join = createJoin(group, "", log);
+    join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("RoundRobinAssigner")
+        .setMetadata(join.protocols().iterator().next().metadata()));
+    return join;
+  }
+
   static HeartbeatRequestData createHeartbeat(String group, JoinGroupResponseData member) {
     return new HeartbeatRequestData().setGroupId(group).setMemberId(member.memberId())
         .setGenerationId(member.generationId());

@@ -4,7 +4,6 @@ import static io.tidemark.kafka.Requests.commitOffset;
 import static io.tidemark.kafka.Requests.joinGroup;
 import static io.tidemark.kafka.Requests.sendHeartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -18,6 +17,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** librdkafka joins again in the background, so the commit of a record from before a rewind has the new generation. */
 @ExtendWith(SharedCluster.class)
@@ -119,23 +120,112 @@ class RewoundMemberTest {
     assertThat(commit(10)).isEqualTo(Errors.NONE);
   }
 
-  /** The retry of kafkajs's commitOffsets() can follow a rejoin, and equals an automatic commit after a replay. */
   @Test
-  void expectedToFailRefusesAnOldOffsetOfKafkajs() {
-    client = cluster.connectTo(1);
-    JoinGroupRequestData join = Requests.createJoin(group, "", log);
-    byte[] subscription = join.protocols().iterator().next().metadata();
-    join.protocols()
-        .add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("RoundRobinAssigner")
-            .setMetadata(subscription));
-    member = client.call(join);
+  void acceptsAMemberThatCommitsARecordAppendedAfterItsJoin() {
+    joinAs("librdkafka");
+    rewindAndRejoin();
+    assertThat(commit(10)).isEqualTo(Errors.POLICY_VIOLATION);
+    cluster.appendRecords(log, 1);
+
+    assertThat(List.of(commit(10), commit(11))).containsExactly(Errors.POLICY_VIOLATION, Errors.NONE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void acceptsAMemberThatHasOutlastedItsPollIntervalAndJoinedAgain(boolean isRewoundAgain) {
+    joinAs("librdkafka");
     cluster.getAdmin().rewindConsumer(log, group, 0);
-    TestCluster.waitUntil(() -> sendHeartbeat(client, group, member) == Errors.UNKNOWN_MEMBER_ID);
+    waitForRemoval();
+    JoinGroupRequestData join = Requests.createJoin(group, "", log).setRebalanceTimeoutMs(500);
+    joinWith(join);
+
+    assertThat(TestCluster.repeatUntil(() -> commit(10), error -> error != Errors.POLICY_VIOLATION))
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    if (isRewoundAgain) {
+      cluster.getAdmin().rewindConsumer(log, group, 0);
+    }
+    member = joinGroup(client, group, log);
+    assertThat(commit(10)).isEqualTo(isRewoundAgain ? Errors.POLICY_VIOLATION : Errors.NONE);
+  }
+
+  /** kafkajs repeats a commitOffsets() whose connection has failed, with the generation that is current by then. */
+  @Test
+  void refusesAnOffsetThatKafkajsMayRepeatFromBeforeTheRewind() throws IOException {
+    client = cluster.connectTo(1);
+    joinWith(Requests.createKafkajsJoin(group, log));
+    reconnect();
+    rewindAndRejoinAsKafkajs();
+    assertThat(List.of(commit(9), commit(1), commit(9))).containsOnly(Errors.POLICY_VIOLATION);
+
+    client.call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId()), 1);
+    reconnect();
+    joinWith(Requests.createKafkajsJoin(group, log));
+    assertThat(commit(9)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void acceptsKafkajsIfNoCommitFromBeforeTheRewindCanHaveFailed() throws IOException {
+    client = cluster.connectTo(1);
+    joinWith(Requests.createKafkajsJoin(group, log));
+    rewindAndRejoinAsKafkajs();
+    assertThat(commit(5)).isEqualTo(Errors.NONE);
+
+    reconnect();
+    client.call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId()), 1);
+    joinWith(Requests.createKafkajsJoin(group, log));
+    assertThat(commit(9)).isEqualTo(Errors.NONE);
+  }
+
+  /** After the error of one broker's fetch, kafkajs joins with its id while another broker's batch is processed. */
+  @Test
+  void refusesKafkajsIfItHasJoinedBeforeItWasToldTo() {
+    client = cluster.connectTo(1);
+    joinWith(Requests.createKafkajsJoin(group, log));
+    cluster.getAdmin().rewindConsumer(log, group, 0);
+    waitForRemoval();
+    assertThat(client.<JoinGroupResponseData>call(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()))
+        .errorCode())
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
+    joinWith(Requests.createKafkajsJoin(group, log));
+
+    assertThat(commit(9)).isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
+  /** aiokafka names no software, and sends its session timeout in place of its poll interval. */
+  @Test
+  void refusesAiokafkaAfterAnOutageThatExceedsItsRebalanceTimeout() throws IOException {
+    client = cluster.connectTo(1);
+    client.call(Requests.createJoin(group, "", log).setRebalanceTimeoutMs(200).setSessionTimeoutMs(1_000));
+    reconnect();
+    // Each further join waits for the session timeout of the previous member, which makes an outage of 2 s.
+    for (int probeCount = 0; probeCount < 2; probeCount++) {
+      client.call(Requests.createJoin(group + "-probe", "", log).setSessionTimeoutMs(1_000));
+    }
+    client.call(Requests.createJoin(group + "-probe", "", log));
+    cluster.getAdmin().rewindConsumer(log, group, 0);
+    member = joinGroup(client, group, log);
+
+    assertThat(commit(9)).isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
+  private void joinWith(JoinGroupRequestData join) {
     member = client.call(join);
     client.call(Requests.createSync(group, member));
+  }
 
-    Errors error = commit(9);
-    assertThatThrownBy(() -> assertThat(error).isNotEqualTo(Errors.NONE)).isInstanceOf(AssertionError.class);
+  private void reconnect() throws IOException {
+    client.close();
+    client = cluster.connectTo(1);
+  }
+
+  private void rewindAndRejoinAsKafkajs() {
+    cluster.getAdmin().rewindConsumer(log, group, 0);
+    waitForRemoval();
+    joinWith(Requests.createKafkajsJoin(group, log));
+  }
+
+  private void waitForRemoval() {
+    TestCluster.waitUntil(() -> sendHeartbeat(client, group, member) == Errors.UNKNOWN_MEMBER_ID);
   }
 
   private void joinAs(String softwareName) {
@@ -146,7 +236,7 @@ class RewoundMemberTest {
 
   private void rewindAndRejoin() {
     cluster.getAdmin().rewindConsumer(log, group, 0);
-    TestCluster.waitUntil(() -> sendHeartbeat(client, group, member) == Errors.UNKNOWN_MEMBER_ID);
+    waitForRemoval();
     member = joinGroup(client, group, log);
   }
 

@@ -42,6 +42,7 @@ final class TestCluster implements AutoCloseable {
   private static final AtomicInteger LOG_COUNT = new AtomicInteger();
 
   private final Map<Integer, NodeConfig> configs = new TreeMap<>();
+  private final Map<Integer, Map<String, String>> settingsByNodeId = new HashMap<>();
   private final Map<Integer, NodeProcess> processes = new HashMap<>();
   private final Map<Integer, KafkaListener> listeners = new HashMap<>();
   private final TidemarkClient client;
@@ -67,6 +68,7 @@ final class TestCluster implements AutoCloseable {
           "kafka-address", "127.0.0.1:" + (basePort + 2 * id - 1), "data-directory", directory + "/data-" + id,
           "witness-directory", directory + "/witness", "disk-capacity", "8GiB", "event-loops", "2"));
       settings.putAll(extraSettings);
+      settingsByNodeId.put(id, settings);
       configs.put(id, NodeConfig.parse(settings));
       NodeProcess.format(configs.get(id));
     }
@@ -103,6 +105,13 @@ final class TestCluster implements AutoCloseable {
 
   void stopNode(int nodeId) {
     processes.remove(nodeId).close();
+  }
+
+  void restartNode(int nodeId, Map<String, String> changedSettings) throws IOException {
+    stopNode(nodeId);
+    settingsByNodeId.get(nodeId).putAll(changedSettings);
+    configs.put(nodeId, NodeConfig.parse(settingsByNodeId.get(nodeId)));
+    startNode(nodeId);
   }
 
   KafkaListener getListener(int nodeId) {

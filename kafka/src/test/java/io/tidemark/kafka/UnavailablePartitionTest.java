@@ -13,6 +13,7 @@ import java.util.Map;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
@@ -47,6 +48,29 @@ class UnavailablePartitionTest {
     }
   }
 
+  /** kafkajs repeats a failed automatic commit only with its next batch, or before it joins again. */
+  @Test
+  void rebalancesAfterAFailedCommitOfKafkajs(@TempDir Path directory) throws IOException {
+    try (var cluster = new TestCluster(directory, 6, Map.of("rebalance-delay", "off", "leader-balance-interval", "off"),
+        ClientOptions.DEFAULTS)) {
+      String log = cluster.createLog(2);
+      moveLog(cluster, log, List.of(2, 3, 4, 5, 6));
+      cluster.getAdmin().transferLeadership("tidemark.metadata", 1);
+      try (WireClient client = cluster.connectTo(1)) {
+        JoinGroupResponseData member = TestCluster.repeatUntil(
+            () -> client.<JoinGroupResponseData>call(Requests.createKafkajsJoin("billing", log)),
+            response -> response.errorCode() == 0);
+        client.call(Requests.createSync("billing", member));
+        List.of(4, 5, 6).forEach(cluster::stopNode);
+        assertThat(Requests.commitOffset(client, "billing", member, log, 2))
+            .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+
+        cluster.startNode(6);
+        TestCluster.waitUntil(() -> Requests.sendHeartbeat(client, "billing", member) == Errors.REBALANCE_IN_PROGRESS);
+      }
+    }
+  }
+
   private static void moveLog(TestCluster cluster, String name, List<Integer> voters) {
     cluster.getClient().getClusterAdmin().moveLog(name, voters);
     TestCluster.waitUntil(() -> cluster.getClient().getClusterAdmin().locateLog(name).replicas().stream()
@@ -60,7 +84,10 @@ class UnavailablePartitionTest {
   private static JoinGroupResponseData joinGroup(TestCluster cluster, String memberId) {
     return TestCluster.repeatUntil(() -> {
       try (WireClient client = connectToCoordinator(cluster)) {
-        return client.<JoinGroupResponseData>call(Requests.createJoin("billing", memberId, "orders"));
+        JoinGroupRequestData join = Requests.createJoin("billing", memberId, "orders");
+        join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("custom")
+            .setMetadata(join.protocols().iterator().next().metadata()));
+        return client.<JoinGroupResponseData>call(join);
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -46,6 +46,7 @@ final class ConsumerLease {
   private boolean mayBeSuspended = true;
   private boolean mayHaveNewEpoch;
   private boolean isUnavailable;
+  private boolean isAwaitingCommit;
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
 
   private ConsumerLease(Response.LogLocation location, String name, EventLoop eventLoop, boolean isShared) {
@@ -104,6 +105,15 @@ final class ConsumerLease {
     return isUnavailable;
   }
 
+  /** Returns whether the last commit has failed, and its client repeats it only with its next batch or rebalance. */
+  boolean isAwaitingCommit() {
+    return isAwaitingCommit;
+  }
+
+  void setAwaitingCommit(boolean isAwaiting) {
+    isAwaitingCommit = isAwaiting;
+  }
+
   /** Returns whether the log is one of several partitions, and no member can start to read it. */
   boolean mustBeWithheld() {
     return location.partitionCount() > 1 && (isUnavailable || epoch == NOT_OPENED);
@@ -147,18 +157,23 @@ final class ConsumerLease {
   CompletableFuture<Response> commitForMember(Caller caller, Member member, long offset, String metadata) {
     hasRewound |= offset < knownOffset;
     knownOffset = offset;
-    boolean mayPrecedeRewind = member.mayCommitOldRecords(location.logId(), offset);
+    member.replayEvidence.recordAttempt(location.logId(), offset);
     return enqueue(() -> {
       CompletableFuture<Response> opened =
           epoch == NOT_OPENED ? takeEpoch(caller, false) : CompletableFuture.completedFuture(Response.DONE);
-      CompletableFuture<Response> checked = member.joinsInBackground() && mayBeSuspended
-          ? Futures.chainResponse(opened, Response.class, _ -> checkSuspension(caller, offset, mayPrecedeRewind))
+      CompletableFuture<Response> checked = (member.joinsInBackground() || member.mayRetryOldCommit) && mayBeSuspended
+          ? Futures.chainResponse(opened, Response.class, _ -> checkSuspension(caller, member, offset))
           : opened;
       return Futures.chainResponse(checked, Response.class, _ -> storeOffset(caller, offset, metadata));
     });
   }
 
-  private CompletableFuture<Response> checkSuspension(Caller caller, long offset, boolean mayPrecedeRewind) {
+  /** Returns whether {@link #commitForMember} has refused an offset that may precede a rewind. */
+  static boolean isRewindRefusal(Response response) {
+    return response instanceof Failure failure && failure.code() == ErrorCode.CONDITION_FAILED;
+  }
+
+  private CompletableFuture<Response> checkSuspension(Caller caller, Member member, long offset) {
     return Futures.chainResponse(findStart(caller), ConsumerResponse.StartPoint.class, start -> {
       // Under another epoch the log fences the commit, which makes the members join again.
       if (getEpoch(start) != epoch) {
@@ -170,10 +185,11 @@ final class ConsumerLease {
       mayBeSuspended = isRewound || start.kafkaReadSuspension().isPresent();
       Optional<KafkaReadSuspension> restore =
           start.kafkaReadSuspension().filter(found -> offset > found.restoredEndOffset());
-      if (offset <= checkpointOffset || !(isRewound && mayPrecedeRewind) && restore.isEmpty()) {
+      if (offset <= checkpointOffset || restore.isEmpty() && !(isRewound && mayPrecedeRewind(member, offset, start))) {
         return CompletableFuture.completedFuture(Response.DONE);
       }
-      Response refusal = Failure.of(ErrorCode.CONDITION_FAILED, isResumable
+      ErrorCode code = restore.isEmpty() ? ErrorCode.CONDITION_FAILED : ErrorCode.HISTORY_DIVERGED;
+      Response refusal = Failure.of(code, isResumable
           ? "consumer '" + name + "' of log '" + location.name() + "' was rewound or restored, and the member may have "
               + "reached offset " + offset + " before that; stop the group's members, then run '"
               + KafkaSuspension.formatResumeCommand(location.name(), name) + "'"
@@ -184,6 +200,16 @@ final class ConsumerLease {
               .thenApply(response -> mayHaveNewEpoch ? response : refusal)
           : CompletableFuture.completedFuture(refusal);
     });
+  }
+
+  private boolean mayPrecedeRewind(Member member, long offset, ConsumerResponse.StartPoint start) {
+    if (member.mayRetryOldCommit) {
+      // A rewind clears the metadata. Once a member has committed, a later failure is of a commit after the rewind.
+      return start.kafkaMetadata().isEmpty();
+    }
+    ConsumerInfo consumer = start.consumer().orElseThrow();
+    return member.mayHoldOldRecords && !member.replayEvidence.verifyOffset(location.logId(), offset,
+        consumer.checkpointOffset() + consumer.lagRecords(), consumer.kafkaSuspension().orElseThrow().id());
   }
 
   /** Completes with {@link ErrorCode#CONSUMER_FENCED} if the consumer changed other than through this lease. */

@@ -133,7 +133,8 @@ final class Group {
         && findCommonProtocol(request, others).isPresent() ? KafkaError.NONE : KafkaError.INCONSISTENT_GROUP_PROTOCOL;
   }
 
-  CompletableFuture<Member.Joined> joinMember(JoinRequest request, Caller caller) {
+  /** For {@code mayRetryCommit}, see {@link CommitRetries}. */
+  CompletableFuture<Member.Joined> joinMember(JoinRequest request, Caller caller, boolean mayRetryCommit) {
     KafkaError error = checkJoin(request);
     if (error != KafkaError.NONE) {
       return CompletableFuture.completedFuture(Member.Joined.ofError(error, request.memberId()));
@@ -142,7 +143,7 @@ final class Group {
     if (member == null) {
       findInstance(request.instanceId()).ifPresent(replaced -> dropMember(replaced, KafkaError.FENCED_INSTANCE_ID));
       predecessors.removeClient(caller, request.toMemberKey());
-      member = new Member(request, caller);
+      member = new Member(request, caller, eventLoop.getNanoTime(), mayRetryCommit);
       lostMembers.recordJoin(member);
       members.put(member.id, member);
     }
@@ -160,10 +161,11 @@ final class Group {
     }
     CompletableFuture<Member.Synced> result = Objects.requireNonNull(members.get(key.memberId())).awaitSync();
     if (state == State.SYNCING && key.memberId().equals(members.firstEntry().getKey())) {
-      withheld = !WithheldPartitions.isSupportedBy(List.of(protocol)) ? WithheldPartitions.NONE
-          : new WithheldPartitions(leases.streamTopics().flatMap(leases::streamLeases)
-              .filter(ConsumerLease::mustBeWithheld).map(lease -> lease.getLocation().name())
-              .collect(Collectors.toSet()));
+      withheld =
+          !WithheldPartitions.isSupportedBy(members.firstEntry().getValue().request, protocol) ? WithheldPartitions.NONE
+              : new WithheldPartitions(leases.streamTopics().flatMap(leases::streamLeases)
+                  .filter(ConsumerLease::mustBeWithheld).map(lease -> lease.getLocation().name())
+                  .collect(Collectors.toSet()));
       members.values().forEach(member -> member.assignment =
           withheld.filterAssignment(assignments.getOrDefault(member.id, Member.NO_BYTES)));
       state = State.STABLE;
@@ -174,9 +176,11 @@ final class Group {
     return result;
   }
 
-  /** Starts a rebalance if no member has the log of {@code lease}, and that has a majority again. */
+  /** Starts a rebalance if the log of {@code lease} has a majority again, and lacks a member or its last commit. */
   void reassignIfAvailable(ConsumerLease lease) {
-    if (state == State.STABLE && !lease.isUnavailable() && withheld.logNames().contains(lease.getLocation().name())) {
+    if (state == State.STABLE && !lease.isUnavailable()
+        && (lease.isAwaitingCommit() || withheld.logNames().contains(lease.getLocation().name()))) {
+      lease.setAwaitingCommit(false);
       startRebalance();
     }
   }
@@ -208,6 +212,20 @@ final class Group {
     generation = 0;
     members.values().forEach(predecessors::addMember);
     removeMembers(_ -> true, error);
+  }
+
+  /**
+   * Removes a member whose commits a rewind refuses, if it has stayed for longer than its application may take between
+   * two polls. Its client then discards its stored offsets, and its successor may commit.
+   */
+  boolean removeIfPolled(Member member) {
+    if (!members.containsKey(member.id) || !member.hasOutlastedPollInterval(eventLoop.getNanoTime())) {
+      return false;
+    }
+    member.replayEvidence.recordPoll();
+    predecessors.addMember(member);
+    removeMembers(member::equals, KafkaError.UNKNOWN_MEMBER_ID);
+    return true;
   }
 
   /** Removes members that are silent, or that hold up a rebalance beyond its timeout. */

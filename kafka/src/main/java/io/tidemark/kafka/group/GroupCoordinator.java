@@ -1,5 +1,11 @@
 package io.tidemark.kafka.group;
 
+import static io.tidemark.kafka.group.GroupRights.mayAct;
+import static io.tidemark.kafka.group.GroupRights.mayBeMember;
+import static io.tidemark.kafka.group.GroupRights.maySee;
+import static io.tidemark.kafka.group.GroupRights.removeUnauthorizedMembers;
+import static io.tidemark.kafka.group.GroupRights.resolveConsumer;
+
 import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
@@ -15,7 +21,6 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metadata.MetadataLog;
 import io.tidemark.server.metrics.KafkaRefusal;
-import io.tidemark.server.security.Permission;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -55,6 +60,7 @@ public final class GroupCoordinator {
   private final LostMembers lostMembers;
   private final Predecessors predecessors;
   private final MembershipStore store;
+  private final CommitRetries commitRetries;
   private long retainedBytes;
 
   public GroupCoordinator(Cluster cluster, MetadataLog metadataLog, Refusals refusals) {
@@ -63,6 +69,7 @@ public final class GroupCoordinator {
     eventLoop = cluster.getEventLoop();
     lostMembers = new LostMembers(eventLoop::getNanoTime);
     predecessors = new Predecessors(cluster.getSecurity(), eventLoop::getNanoTime);
+    commitRetries = new CommitRetries(eventLoop::getNanoTime);
     var generations = new Generations();
     groups = new GroupTable(eventLoop, lostMembers, predecessors, generations);
     store = new MembershipStore(cluster, metadataLog, groups, generations);
@@ -90,7 +97,12 @@ public final class GroupCoordinator {
       return CompletableFuture
           .completedFuture(Member.Joined.ofError(KafkaError.MEMBER_ID_REQUIRED, Group.PROVISIONAL_MEMBER_ID));
     }
-    return answerAfterStore(admitMember(caller, header, request, onError), _ -> true, onError);
+    return answerAfterStore(admitMember(caller, header, request, onError), _ -> true, onError).thenApply(joined -> {
+      if (joined.error() == KafkaError.NONE) {
+        commitRetries.recordJoin(caller);
+      }
+      return joined;
+    });
   }
 
   private CompletableFuture<Member.Joined> admitMember(Caller caller, Request header, JoinRequest request,
@@ -100,6 +112,7 @@ public final class GroupCoordinator {
       if (!Group.isAssignedId(request.memberId())) {
         predecessors.recordJoin(caller, request);
       } else if (!group.hasMember(request.memberId())) {
+        commitRetries.recordUnpromptedJoin(caller);
         return CompletableFuture.completedFuture(onError.apply(refuseFormerMember(group, caller,
             request.toMemberKey(), false)));
       }
@@ -130,7 +143,7 @@ public final class GroupCoordinator {
             }
             removeUnauthorizedMembers(request.groupId(), group);
             lostMembers.recordTerm(cluster.getMetadataTerm());
-            CompletableFuture<Member.Joined> joined = group.joinMember(request, caller);
+            CompletableFuture<Member.Joined> joined = group.joinMember(request, caller, commitRetries.mayRetry(caller));
             group.dropUnsubscribedLeases();
             return joined;
           }, eventLoop);
@@ -150,6 +163,9 @@ public final class GroupCoordinator {
   CompletableFuture<KafkaError> recordHeartbeat(Caller caller, MemberKey key) {
     return storeNotification(callMember(caller, key, true, Function.identity(), group -> {
       KafkaError error = group.recordHeartbeat(key);
+      if (error == KafkaError.NONE) {
+        commitRetries.recordHeartbeat(caller);
+      }
       for (ConsumerLease lease : group.leases.selectForVerification()) {
         if (error == KafkaError.NONE && !lease.isBusy()) {
           lease.verifyEpoch(caller).thenAcceptAsync(response -> {
@@ -177,7 +193,11 @@ public final class GroupCoordinator {
   CompletableFuture<KafkaError> commitOffset(Caller caller, Request header, MemberKey key,
       Partition<CommittedOffset> offset,
       ObservedEpochs observedEpochs, LateCommitGuard guard) {
-    return storeNotification(attemptCommit(caller, header, key, offset, observedEpochs, guard, false));
+    return storeNotification(attemptCommit(caller, header, key, offset, observedEpochs, guard, false))
+        .thenApply(error -> {
+          commitRetries.recordCommit(caller, error);
+          return error;
+        });
   }
 
   private CompletableFuture<KafkaError> attemptCommit(Caller caller, Request header, MemberKey key,
@@ -234,13 +254,16 @@ public final class GroupCoordinator {
           Member member = group.getMember(key.memberId());
           return lease.commitForMember(caller, member, attempt.offset(), metadata).thenApplyAsync(response -> {
             KafkaError result = finishCommit.apply(response);
+            lease.setAwaitingCommit(member.isKafkajs() && result == KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
             if (result == KafkaError.NONE) {
-              member.committedOffsetsByLogId.put(location.logId(), attempt.offset());
+              member.replayEvidence.recordCommit(location.logId(), attempt.offset());
               observedEpochs.recordEpoch(location, key.groupId(), lease.getEpoch());
             } else if (response instanceof Failure failure && failure.code() == ErrorCode.BELOW_FLOOR
                 && lease.isUnregistered()) {
               // Automatic commits hide the error, but clients report the refusal of the join that follows.
               group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
+            } else if (ConsumerLease.isRewindRefusal(response) && group.removeIfPolled(member)) {
+              return refuseFormerMember(group, caller, key, false);
             }
             return resetIfFenced(group, lease, response) ? refuseFormerMember(group, caller, key, false) : result;
           }, eventLoop);
@@ -297,6 +320,7 @@ public final class GroupCoordinator {
 
   private <T> CompletableFuture<T> callGroup(Group.Subscriber client, String groupId, String memberId,
       Function<KafkaError, T> onError, Function<Group, CompletableFuture<T>> operation) {
+    commitRetries.recordRequest(client.caller(), memberId);
     return runAsCoordinator(groupId, onError, () -> {
       Group group = groups.selectGroup(groupId, memberId, client);
       if (!mayAct(client.caller(), groupId, group)) {
@@ -342,7 +366,7 @@ public final class GroupCoordinator {
   /** Returns whether the member joins without the partition of {@code lease}. See {@link WithheldPartitions}. */
   private static boolean isWithheld(JoinRequest request, ConsumerLease lease) {
     return lease.isUnavailable() && lease.mustBeWithheld()
-        && WithheldPartitions.isSupportedBy(request.protocols().keySet());
+        && WithheldPartitions.isSupportedBy(request);
   }
 
   private CompletableFuture<KafkaError> openPartition(Caller caller, Request header, String groupId, Group group,
@@ -394,34 +418,6 @@ public final class GroupCoordinator {
             ? Response.DONE
             : response,
         eventLoop);
-  }
-
-  /** Completes with the partition's log if the caller may move the group's consumer of that log. */
-  private static CompletableFuture<Response> resolveConsumer(Caller caller, String groupId, Partition<?> partition) {
-    return caller.callLog(partition, location -> caller.callIfAllowed(Permission.ofCheckpoint(location.name(), groupId),
-        () -> CompletableFuture.completedFuture(location)));
-  }
-
-  /** A group belongs to no log, so acting in it takes the right on every log for which it holds a lease. */
-  private static boolean mayAct(Caller caller, String groupId, Group group) {
-    return group.listLogNames().allMatch(log -> GroupTable.mayCheckpoint(caller, groupId, log));
-  }
-
-  /** While a group reads no log, its members need the right for its name on some log. */
-  private static boolean mayBeMember(Caller caller, String groupId, Group group) {
-    return group.leases.isEmpty()
-        ? caller.hasPermission(new Permission.AnyCheckpoint(groupId))
-        : mayAct(caller, groupId, group);
-  }
-
-  private static boolean maySee(Caller caller, String groupId, Group group) {
-    return group.leases.isEmpty()
-        ? group.isEmpty() || mayBeMember(caller, groupId, group)
-        : group.listLogNames().allMatch(log -> caller.hasPermission(new Permission.Describe(log)));
-  }
-
-  private static void removeUnauthorizedMembers(String groupId, Group group) {
-    group.removeMembers(member -> !mayBeMember(member.caller, groupId, group), KafkaError.GROUP_AUTHORIZATION_FAILED);
   }
 
   /** Members know a log only by its name, and would continue in its successor at their old positions. */

@@ -81,7 +81,7 @@ final class LostMembers {
     clients.removeClosedConnections(nowNanos);
     Member predecessor = clients.membersByConnection.remove(member.caller);
     if (predecessor != null) {
-      member.formerOffsetsByLogId = predecessor.committedOffsetsByLogId;
+      member.replayEvidence.inheritFrom(predecessor.replayEvidence);
     }
     member.mayHoldOldRecords = member.joinsInBackground() && (predecessor != null
         || !clients.membersByConnection.isEmpty() || clients.reconnectDeadlineNanos - nowNanos > 0);

@@ -5,11 +5,7 @@ import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.server.catalog.KafkaMember;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -20,6 +16,8 @@ final class Member {
   static final byte[] NO_BYTES = {};
   private static final String KAFKAJS_ASSIGNOR = "RoundRobinAssigner";
   private static final int DEFAULT_MAX_POLL_INTERVAL_MILLIS = 300_000;
+  /** librdkafka checks the poll interval twice a second. */
+  private static final int POLL_CHECK_DELAY_MILLIS = 1_000;
   private static final String SARAMA_ID = "sarama";
 
   /** The answer to JoinGroup. Only the group's leader gets the {@code members}. */
@@ -43,19 +41,19 @@ final class Member {
   long lastContactNanos;
   /** Whether the application may commit records that it got before this membership; see {@link LostMembers}. */
   boolean mayHoldOldRecords;
-  /** The last offsets that this member has committed. */
-  final Map<Long, Long> committedOffsetsByLogId = new HashMap<>();
-  /** Those of the previous member on the same connection. */
-  Map<Long, Long> formerOffsetsByLogId = Map.of();
-  /** The logs in which the member has committed less than before, which shows that it has started over. */
-  private final Set<Long> rereadLogIds = new HashSet<>();
+  final ReplayEvidence replayEvidence = new ReplayEvidence();
+  /** Whether kafkajs may repeat a commit from before this membership; see {@link CommitRetries}. */
+  final boolean mayRetryOldCommit;
+  private final long joinNanos;
   private KafkaMember stored;
   private @Nullable CompletableFuture<Joined> pendingJoin;
   private @Nullable CompletableFuture<Synced> pendingSync;
 
-  Member(JoinRequest request, Caller caller) {
+  Member(JoinRequest request, Caller caller, long joinNanos, boolean mayRetryCommit) {
+    this.joinNanos = joinNanos;
     this.request = request;
     this.caller = caller;
+    mayRetryOldCommit = mayRetryCommit && isKafkajs();
     stored = createStored(id, request, caller, KafkaMember.State.JOINING);
   }
 
@@ -79,9 +77,13 @@ final class Member {
   boolean joinsInBackground() {
     return switch (caller.getSoftware()) {
       case JAVA -> false;
-      case UNNAMED -> !request.protocols().containsKey(KAFKAJS_ASSIGNOR) && !request.clientId().equals(SARAMA_ID);
+      case UNNAMED -> !isKafkajs() && !request.clientId().equals(SARAMA_ID);
       case RECENT_LIBRDKAFKA, OTHER -> true;
     };
+  }
+
+  boolean isKafkajs() {
+    return request.protocols().containsKey(KAFKAJS_ASSIGNOR);
   }
 
   /** aiokafka, which names no software, sends its session timeout as the rebalance timeout. */
@@ -90,12 +92,10 @@ final class Member {
         caller.getSoftware() == ClientSoftware.UNNAMED ? DEFAULT_MAX_POLL_INTERVAL_MILLIS : 0);
   }
 
-  /** Returns whether a commit of {@code offset} may cover records that were delivered before this membership. */
-  boolean mayCommitOldRecords(long logId, long offset) {
-    if (offset < formerOffsetsByLogId.getOrDefault(logId, 0L)) {
-      rereadLogIds.add(logId);
-    }
-    return mayHoldOldRecords && !rereadLogIds.contains(logId);
+  /** A client that joins in the background leaves its group once its application has exceeded that interval. */
+  boolean hasOutlastedPollInterval(long nowNanos) {
+    return joinsInBackground()
+        && TimeUnit.NANOSECONDS.toMillis(nowNanos - joinNanos) - POLL_CHECK_DELAY_MILLIS > getMaxPollIntervalMillis();
   }
 
   boolean isJoining() {

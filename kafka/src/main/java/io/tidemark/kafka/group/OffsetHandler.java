@@ -4,6 +4,7 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.Refusals;
 import io.tidemark.kafka.topic.DescribeConfigsHandler;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Reply;
@@ -17,7 +18,8 @@ import java.util.concurrent.CompletableFuture;
 
 /** Reads and moves the checkpoints of a group's consumers. */
 public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusals refusals,
-    ObservedEpochs observedEpochs, LateCommitGuard guard, TopicRegistrations registrations) {
+    ObservedEpochs observedEpochs, LateCommitGuard guard, TopicRegistrations registrations,
+    HiddenRefusals hiddenRefusals) {
   private record Committed(KafkaError error, long offset, String metadata) {}
 
   public CompletableFuture<Reply> handleOffsetCommit(Request request) {
@@ -33,8 +35,12 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
       }
       return new CommittedOffset(offset, request.readString());
     });
+    boolean mayHideRefusal =
+        key.generation() < 0 && caller.getSoftware() != ClientSoftware.UNNAMED && !observedEpochs.isTool(request);
     return Futures
-        .mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset, observedEpochs, guard))
+        .mapPartitions(offsets, offset -> coordinator.commitOffset(caller, request, key, offset, observedEpochs, guard)
+            .thenApply(error -> mayHideRefusal ? hiddenRefusals.recordOutcome(key.groupId(), offset.formatKey(), error)
+                : error))
         .thenCompose(errors -> key.generation() < 0 ? registrations.registerGroup(key.groupId(), errors)
             : CompletableFuture.completedFuture(errors))
         .thenApply(errors -> output -> output.writeThrottleTime(3).writePartitions(errors, output::writeError));

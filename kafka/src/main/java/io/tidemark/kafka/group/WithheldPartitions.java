@@ -7,7 +7,6 @@ import io.tidemark.kafka.wire.FieldReader;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.Partitions;
 import java.nio.charset.StandardCharsets;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,13 +20,29 @@ import java.util.Set;
 record WithheldPartitions(Set<String> logNames) {
   static final WithheldPartitions NONE = new WithheldPartitions(Set.of());
 
-  /** Other assignors, such as that of Kafka Streams, repeat the assignment in their user data. */
+  /** Another assignor with user data may repeat the assignment there, as that of Kafka Streams does. */
   private static final Set<String> PLAIN_ASSIGNORS =
       Set.of("range", "roundrobin", "sticky", "cooperative-sticky", "RoundRobinAssigner");
 
-  /** Returns whether the members of each of these assignors accept a part of what their leader has assigned. */
-  static boolean isSupportedBy(Collection<String> protocols) {
-    return PLAIN_ASSIGNORS.containsAll(protocols);
+  /** Returns whether each assignor of the member accepts a part of what its leader has assigned. */
+  static boolean isSupportedBy(JoinRequest request) {
+    return request.protocols().keySet().stream().allMatch(protocol -> isSupportedBy(request, protocol));
+  }
+
+  static boolean isSupportedBy(JoinRequest request, String protocol) {
+    return PLAIN_ASSIGNORS.contains(protocol) || request.protocolType().equals(JoinRequest.CONSUMER_PROTOCOL)
+        && lacksUserData(request.protocols().getOrDefault(protocol, Member.NO_BYTES));
+  }
+
+  private static boolean lacksUserData(byte[] subscription) {
+    FieldReader reader = new FieldReader(Unpooled.wrappedBuffer(subscription));
+    try {
+      reader.readShort(); // Version.
+      reader.readArray(reader::readString);
+      return reader.readInt() <= 0;
+    } catch (MalformedDataException _) {
+      return false;
+    }
   }
 
   /** Returns an assignment of the consumer protocol without these partitions, or none if it is malformed. */

@@ -1,0 +1,15 @@
+# A retry of kafkajs's commitOffsets() undid a rewind
+
+**Found by** a model that read the client's source; reproduced with kafkajs 2.2.4 and a connection that fails on each commit.
+
+**Cause.** `Runner.commitOffsets` repeats a failed commit with the generation that is current by then. The retry equals an automatic commit after a replay. Likewise `recoverFromFetch` joins while
+another broker's batch is still being processed, whose end is then committed under the new generation.
+
+**Fix.** Both need a fault that the coordinator can see: a member id on a new connection, a retriable error of a commit, or a join with a removed member's id (`CommitRetries`). A kafkajs member that joins
+within a minute of such a fault gets error 44 above a rewound checkpoint or a restored offset. A restarted process has no member id, and is accepted.
+
+**Rejected, not built.** Refusing every kafkajs member ends healthy consumers at each rewind. Error 14 until a fetch shows the progress makes `commitOffsetsIfNecessary` repeat its batch for ever.
+
+**Cost.** If a rewind or a restore coincides with such a fault, a consumer with `autoCommit` crashes too, and must be restarted.
+
+**Test.** `RewoundMemberTest`.

@@ -1,0 +1,71 @@
+package io.tidemark.kafka.group;
+
+import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.wire.ClientSoftware;
+import io.tidemark.kafka.wire.KafkaError;
+import java.time.Duration;
+import java.util.Map;
+import java.util.WeakHashMap;
+import java.util.function.LongSupplier;
+
+/**
+ * The connections on which kafkajs may still repeat a failed {@code commitOffsets()}. It sends each retry with the
+ * generation that is current by then. A commit fails in a way that it repeats only by a retriable error, or with its
+ * connection, after which the client names its member id on a new one. A join after the error of a fetch has the
+ * same effect, since it does not wait for the batches of other brokers. Thread-safe.
+ */
+final class CommitRetries {
+  /** The default request timeout of kafkajs, plus its longest default backoff. */
+  static final long MAX_RETRY_INTERVAL_NANOS = Duration.ofSeconds(60).toNanos();
+
+  /** {@code sinceNanos} is the time of the last failure or join; before a join, retries may go to another node. */
+  private record State(boolean mayRetry, long sinceNanos) {}
+
+  private final Map<Caller, State> states = new WeakHashMap<>();
+  private final LongSupplier nanoClock;
+
+  CommitRetries(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+  }
+
+  synchronized boolean mayRetry(Caller caller) {
+    State state = states.get(caller);
+    return state != null && state.mayRetry();
+  }
+
+  synchronized void recordRequest(Caller caller, String memberId) {
+    if (Group.isAssignedId(memberId) && !states.containsKey(caller)) {
+      putState(caller, true);
+    }
+  }
+
+  /** Records a join with a former member's id. After error 25 of a heartbeat or commit, kafkajs joins without one. */
+  synchronized void recordUnpromptedJoin(Caller caller) {
+    putState(caller, true);
+  }
+
+  synchronized void recordJoin(Caller caller) {
+    putState(caller, mayRetry(caller));
+  }
+
+  synchronized void recordCommit(Caller caller, KafkaError error) {
+    if (error == KafkaError.COORDINATOR_LOAD_IN_PROGRESS || error == KafkaError.NOT_COORDINATOR
+        || error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION) {
+      putState(caller, true);
+    }
+  }
+
+  /** Call it for a member of the current generation, whose retries reach this node. */
+  synchronized void recordHeartbeat(Caller caller) {
+    State state = states.get(caller);
+    if (state != null && state.mayRetry() && nanoClock.getAsLong() - state.sinceNanos() > MAX_RETRY_INTERVAL_NANOS) {
+      putState(caller, false);
+    }
+  }
+
+  private void putState(Caller caller, boolean mayRetry) {
+    if (caller.getSoftware() == ClientSoftware.UNNAMED) {
+      states.put(caller, new State(mayRetry, nanoClock.getAsLong()));
+    }
+  }
+}
