@@ -31,7 +31,8 @@ public final class SnapshotCatalog {
       .thenComparingLong(SnapshotInfo::snapshotId);
 
   /** Bytes reserved for a stored snapshot. Only the leader of {@code term} receives its chunks. */
-  public record Upload(long snapshotId, long term, String kind, long offset, long sizeBytes, String actor) {}
+  public record Upload(long snapshotId, long term, String kind, long offset, long sizeBytes, String actor,
+      boolean unrestricted) {}
 
   record Image(List<SnapshotInfo> snapshots, List<Upload> uploads) {}
 

@@ -49,7 +49,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     data.snapshots.addUpload(
         new SnapshotCatalog.Upload(entry.index(), entry.term(), kind, data.resolveOffset(command.offset()),
-            command.sizeBytes(), actor));
+            command.sizeBytes(), actor, command.unrestricted() && data.formatVersion >= FormatVersion.V4));
     data.removeObsoleteSnapshots();
     return new SnapshotResponse.UploadOpened(entry.index());
   }
@@ -90,7 +90,8 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     data.snapshots.removeUpload(upload.snapshotId());
     return publishSnapshot(new SnapshotInfo(upload.snapshotId(), SnapshotInfo.Form.STORED, upload.kind(),
-        upload.offset(), upload.sizeBytes(), command.sha256(), "", entry.timeMillis(), upload.actor()));
+        upload.offset(), upload.sizeBytes(), command.sha256(), "", entry.timeMillis(), upload.actor(),
+        upload.unrestricted()));
   }
 
   Response publishExternal(SnapshotCommand.PublishExternalSnapshot command) {
@@ -105,7 +106,8 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     return publishSnapshot(
         new SnapshotInfo(entry.index(), SnapshotInfo.Form.EXTERNAL, kind, data.resolveOffset(command.offset()),
-            command.sizeBytes(), sha256, command.uri(), entry.timeMillis(), actor));
+            command.sizeBytes(), sha256, command.uri(), entry.timeMillis(), actor,
+            command.unrestricted() && data.formatVersion >= FormatVersion.V4));
   }
 
   static String validateKind(String kind) {

@@ -140,7 +140,8 @@ final class RequestGuard implements ConnectionListener {
           if (message instanceof LogRequest.Subscribe) {
             watchSubscription(connection, permission);
           }
-          target.onMessage(connection, requestId, Actors.replaceActor(message, identity.getActor()), payload);
+          target.onMessage(connection, requestId,
+              Actors.replaceActor(SnapshotKindCheck.markUnrestricted(message), identity.getActor()), payload);
         }
       }
     }

@@ -42,6 +42,21 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
     return use.filter(_ -> isLimitedPublisher(identity));
   }
 
+  /** Marks a publication that needed no check, so that its sender does not own the kind after losing that right. */
+  static Message markUnrestricted(Message message) {
+    if (!(message instanceof LogRequest.Control control)) {
+      return message;
+    }
+    return switch (control.command()) {
+      case SnapshotCommand.BeginSnapshot begin -> control.withCommand(new SnapshotCommand.BeginSnapshot(begin.offset(),
+          begin.kind(), begin.sizeBytes(), begin.leaderEpochId(), true));
+      case SnapshotCommand.PublishExternalSnapshot publish ->
+          control.withCommand(new SnapshotCommand.PublishExternalSnapshot(publish.offset(), publish.kind(),
+              publish.uri(), publish.sizeBytes(), publish.sha256(), true));
+      default -> message;
+    };
+  }
+
   /** Completes with the {@link Failure}, or with the request to pass on. It first reads the current rights. */
   CompletableFuture<Message> checkKind(LogRequest.Control request, KindUse use) {
     return security.refreshStore().thenCompose(isConfirmed -> checkByStoredRights(request, use).thenApply(
@@ -54,7 +69,7 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
     // The user may have stopped being a limited publisher by a revocation, or by a wider grant.
     Optional<Failure> denial = security.checkAccess(identity, Permissions.forMessage(request, logName));
     if (denial.isPresent() || !isLimitedPublisher(identity)) {
-      return CompletableFuture.completedFuture(denial.isPresent() ? denial.get() : request);
+      return CompletableFuture.completedFuture(denial.isPresent() ? denial.get() : markUnrestricted(request));
     }
     return metadata.queryReplica(request.logId(), new Query.ListSnapshots())
         .thenCombine(metadata.queryReplica(request.logId(), new Query.ListConsumers()), (snapshots, consumers) -> {
@@ -141,8 +156,8 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
   }
 
   /**
-   * A past publisher may have been an admin at that time. Unless one of the {@code declarers} is its own, it therefore
-   * owns the kind only while their users cannot publish it themselves.
+   * A snapshot from before format 4 does not show whether its publisher was an admin. Unless one of the
+   * {@code declarers} is its own, a publisher therefore owns the kind only while their users cannot publish it.
    */
   private boolean mayOwnKind(Identity publisher, List<ConsumerInfo> declarers) {
     return mayCheckpointAny(publisher, declarers)
@@ -159,7 +174,7 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
 
   /** Returns the limited users who published the snapshots of {@code kind}, the latest first. */
   private Stream<String> listLimitedPublishers(List<SnapshotInfo> snapshots, String kind) {
-    return snapshots.reversed().stream().filter(snapshot -> snapshot.kind().equals(kind))
+    return snapshots.reversed().stream().filter(snapshot -> snapshot.kind().equals(kind) && !snapshot.unrestricted())
         .map(snapshot -> Actors.getUserName(snapshot.actor()))
         .filter(user -> security.isLimitedToOwnConsumers(Identity.ofUser(user), logName));
   }

@@ -207,6 +207,29 @@ class AccessControlTest {
         () -> repairer.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leavesNoSnapshotKindToFormerAdminWithConsumerOrWithoutRival(boolean hasOwnConsumer) throws IOException {
+    String logName = cluster.admin.getAdmin().createLog("repaired-kinds-" + hasOwnConsumer).name();
+    addGrant("repairer", Right.SNAPSHOT, logName);
+    cluster.admin.getAdmin().registerConsumer(logName, new ConsumerRegistration("team-1", 0, false, "state", ""));
+    if (hasOwnConsumer) {
+      addGrant("team", Right.SNAPSHOT, logName);
+      cluster.admin.getAccess().addGrant(new Grant("team", Right.CHECKPOINT, logName, "team-*"));
+      cluster.connectUser("team").getSnapshots().publishSnapshot(logName, 0, "state", new byte[2]);
+      cluster.admin.getAccess().addGrant(new Grant("repairer", Right.CHECKPOINT, logName, "audit"));
+      cluster.admin.getAdmin().registerConsumer(logName, new ConsumerRegistration("audit", 0, false, "state", ""));
+    }
+    addGrant("repairer", Right.ADMIN, logName);
+    TidemarkClient repairer = cluster.connectUser("repairer");
+    repairer.getSnapshots().publishSnapshot(logName, 0, "state", new byte[1]);
+
+    cluster.admin.getAccess().removeGrant(new Grant("repairer", Right.ADMIN, logName));
+
+    assertFailure(ErrorCode.ACCESS_DENIED,
+        () -> repairer.getSnapshots().publishSnapshot(logName, 0, "state", new byte[3]));
+  }
+
   @Test
   void deniesRequestsForUploadOfAnotherUser() throws IOException {
     long uploadLogId = cluster.admin.getAdmin().createLog("uploads").logId();
