@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
@@ -118,17 +117,20 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Like a confirmed {@link #resolveFirstPartition}, but skips the partitions that a restore has discarded. */
   public CompletableFuture<Response.LogLocation> resolveFirstListedPartition(String name, Duration timeout) {
-    return new LogResolution(context, name, timeout).start(true).exceptionallyCompose(
-        error -> Failures.unwrapFailure(error).code() == ErrorCode.INVALID_ARGUMENT && Names.isValidLogName(name)
-            ? searchListedPartition(name, 0, timeout)
-            : CompletableFuture.failedFuture(error));
+    return searchListedPartition(name, 0, timeout);
   }
 
+  /** Resolves the log's name before each partition, so that the search ends if the log is deleted meanwhile. */
   private CompletableFuture<Response.LogLocation> searchListedPartition(String name, int partition, Duration timeout) {
-    return new LogResolution(context, Partitions.formatName(name, partition), timeout).start(true)
-        .exceptionallyCompose(error -> Failures.unwrapFailure(error).message().contains(Limits.UNLISTED_PARTITION)
-            ? searchListedPartition(name, partition + 1, timeout)
-            : CompletableFuture.failedFuture(error));
+    return resolveConfirmedLog(name, timeout).exceptionallyCompose(error -> {
+      if (Failures.unwrapFailure(error).code() != ErrorCode.INVALID_ARGUMENT || !Names.isValidLogName(name)) {
+        return CompletableFuture.failedFuture(error);
+      }
+      return resolveConfirmedLog(Partitions.formatName(name, partition), timeout).exceptionallyCompose(
+          cause -> Failures.unwrapFailure(cause).code() == ErrorCode.UNKNOWN_LOG && partition + 1 < Partitions.MAX_COUNT
+              ? searchListedPartition(name, partition + 1, timeout)
+              : CompletableFuture.failedFuture(cause));
+    });
   }
 
   /** Finds a partition of the log whose partition 0 is {@code first}, and never one of a later log of that name. */

@@ -250,6 +250,11 @@ public final class Catalog {
             commands.cacheResponse(log.token(), Response.DONE, version);
             recordEndOffset(log, Math.max(deletion.endOffset(), log.descriptor().firstOffset()));
             listPartitions(log.getName()).forEach(partition -> deleteLog(partition.getLogId()));
+            if (formatVersion >= FormatVersion.V4) {
+              // After a restore, a partition is unlisted until it has a leader.
+              LongStream.range(0, log.descriptor().partitionCount())
+                  .forEach(partition -> deleteLog(log.getFirstPartitionId() + partition));
+            }
           });
           deleteLog(deletion.logId());
         }
@@ -366,6 +371,7 @@ public final class Catalog {
     LogMetadata listed = logsById.get(descriptor.logId());
     if (adoption.wasListed() == (listed != null) && Objects.equals(findByName(descriptor.name()).orElse(null), listed)
         && !isNameTaken(descriptor.name(), descriptor.logId())
+        && !(formatVersion >= FormatVersion.V4 && isDeleted(descriptor.logId()))
         && isBehind(descriptor.logId(), membership) && isValidPlacement(membership.listMembers(Membership.Role.VOTER),
             membership.listMembers(Membership.Role.READ_REPLICA))) {
       long newVersion = Math.max(version, membership.epoch() + ADOPTION_VERSION_STEP);

@@ -53,8 +53,8 @@ public sealed interface CatalogRecord {
   }
 
   /**
-   * Removes a log from the catalog, with all other partitions if it is one. From format 3 on, the next log of its name
-   * starts at {@code endOffset}.
+   * Removes a log from the catalog, with all other partitions if it is one; from format 4 on also the unlisted ones.
+   * From format 3 on, the next log of its name starts at {@code endOffset}.
    */
   @WireTag(2)
   record LogDeleted(long logId, long endOffset) implements CatalogRecord {}

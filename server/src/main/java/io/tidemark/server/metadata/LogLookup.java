@@ -2,7 +2,6 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
@@ -134,8 +133,9 @@ public final class LogLookup {
       int partition = Partitions.findIndex(requestedName).orElseThrow();
       return Failure.of(ErrorCode.UNKNOWN_LOG, "log '" + name + "' has no partition " + partition
           + (partition < count
-              ? Limits.UNLISTED_PARTITION + "; if a restore has discarded it, remove the other partitions "
-                  + "with 'log delete " + name + "'"
+              ? " in the catalog until that has a leader; if a restore has discarded it, unregister the consumers of "
+                  + "each listed partition with 'consumer unregister " + name + ":P CONSUMER', and then run "
+                  + "'log delete " + name + "'"
               : "; use one in [0, " + (count - 1) + "]"));
     }
     return isConfirmed

@@ -42,9 +42,11 @@ public record PolicyInheritance(ReplicaAccess replica) {
     LogSettings previousSettings = replica.getState().getSettings();
     fetchPolicy().whenComplete((response, error) -> replica.context().guardedExecutor().execute(() -> {
       if (!(response instanceof RetentionResponse.LogPolicy policy)) {
-        onCompletion.accept(Optional.of(replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE,
-            "a cut or an eviction needs the consumers and settings of partition 0: "
-                + Failures.unwrapFailure(error).message())));
+        Failure cause = Failures.unwrapFailure(error);
+        // No retry finds a partition that a restore has discarded.
+        onCompletion.accept(Optional.of(replica.createFailure(
+            cause.code() == ErrorCode.UNKNOWN_LOG ? ErrorCode.CONDITION_FAILED : ErrorCode.REPLICA_UNAVAILABLE,
+            "a cut or an eviction needs the consumers and settings of partition 0: " + cause.message())));
       } else if (policy.equals(PartitionPolicies.getLogPolicy(replica.getState()))) {
         onCompletion.accept(Optional.empty());
       } else {
