@@ -21,7 +21,7 @@ or its own commit point if that is higher. It writes the result into its first e
 ## Limits
 
 - If a voter is empty, has not voted yet or runs 0.2.0, or an electable one has entries that the leader lacks, only the commit point counts. That can refuse valid offsets of the last segment, which then need a token or `--force`.
-- The argument needs copies of one moment, as the manual demands. It also needs the first entry of the first leader to survive if that leader has already replicated the uncommitted records.
+- The argument needs copies of one moment, as the manual demands. A first leader that replicates uncommitted records and then fails changes nothing, since [votes also carry the restored ends](../bugs/restores/unverifiable-tokens.md).
 - A consumer's own record of a possible restore keeps the end of the log, since it is state of format 2.
 
 ## Tests

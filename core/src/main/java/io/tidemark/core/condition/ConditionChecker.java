@@ -58,7 +58,7 @@ public final class ConditionChecker {
       return Failure.of(ErrorCode.UNSUPPORTED_VERSION, "the log cannot check conditions until every node is upgraded");
     }
     for (BatchCondition condition : batch.conditions()) {
-      if (keys != null && keys.loader().requestKeys(condition.keyOffset())) {
+      if (keys != null && keys.loader().requestKeys(resolveOffset(condition.keyOffset()))) {
         return Failure.of(ErrorCode.OVERLOADED,
             "the leader is loading the keys from offset " + condition.keyOffset() + "; retry the append");
       }
@@ -115,7 +115,7 @@ public final class ConditionChecker {
     if (mayFollowDiscardedRecords(condition, readOffset)) {
       return new ConditionRefusal(conditionIndex, ConditionRefusal.Reason.HISTORY_DIVERGED, readOffset);
     }
-    if (condition.endOffset() != BatchCondition.NO_OFFSET && condition.endOffset() != endOffset) {
+    if (condition.endOffset() != BatchCondition.NO_OFFSET && resolveOffset(condition.endOffset()) != endOffset) {
       return new ConditionRefusal(conditionIndex, ConditionRefusal.Reason.END_DIFFERS, endOffset);
     }
     if (condition.keyOffset() == BatchCondition.NO_OFFSET) {
@@ -135,9 +135,14 @@ public final class ConditionChecker {
         return new ConditionRefusal(conditionIndex, ConditionRefusal.Reason.KEY_CHANGED, lastOffset);
       }
     }
-    return condition.keyOffset() < table.getStartOffset()
+    return resolveOffset(condition.keyOffset()) < table.getStartOffset()
         ? new ConditionRefusal(conditionIndex, ConditionRefusal.Reason.TOO_OLD, table.getStartOffset())
         : null;
+  }
+
+  /** As in a read, 0 stands for the first offset of a log that was created again. */
+  private long resolveOffset(long offset) {
+    return offset == 0 ? state.getRetention().getFirstOffset() : offset;
   }
 
   private boolean mayFollowDiscardedRecords(BatchCondition condition, long offset) {

@@ -382,7 +382,7 @@ final class Election {
   private ConsensusMessage.Vote createVote(int candidateId, long candidateNonce) {
     return new ConsensusMessage.Vote(candidateNonce, context.guard().isVoteLost(), log.getHardState().rollback(),
         context.guard().isRemoved(), Optional.of(log.getHardState().getActivation(candidateId)),
-        Optional.of(log.getTail().position()));
+        Optional.of(log.getTail().position()), log.getHardState().restoredLast());
   }
 
   private VoterTimelines.LogSummary summarizeLog() {

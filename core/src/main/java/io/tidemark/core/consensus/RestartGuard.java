@@ -351,7 +351,7 @@ final class RestartGuard {
     historyConfirmed = log.getTail().getIndex() == 0 || lastNonce == hashActivations();
     durabilityMarkerStore.writeDurabilityMarker(createInactiveDurabilityMarker(rollback, lastNonce));
     if (!rollback.equals(state.rollback())) {
-      log.saveHardState(state.withRollback(rollback));
+      log.saveHardState(state.withRollback(rollback).withRestoredLast(log.getTail().position()));
     }
   }
 

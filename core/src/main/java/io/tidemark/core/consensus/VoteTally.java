@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -79,23 +81,31 @@ final class VoteTally {
    * @param isInCandidateLog whether the candidate's log contains a position
    */
   long computeSharedEndOffset(Predicate<LogPosition> isInCandidateLog) {
-    return voters.stream().filter(this::isElectable)
-        .mapToLong(voter -> findLastPosition(voter).filter(isInCandidateLog).map(LogPosition::endOffset).orElse(0L))
+    // An earlier leader may have extended the restored logs, and failed before any disk kept its own first entry.
+    return Math.min(computeSharedEndOffset(isInCandidateLog, ConsensusMessage.Vote::last),
+        computeSharedEndOffset(isInCandidateLog, vote -> vote.restoredLast().or(vote::last)));
+  }
+
+  private long computeSharedEndOffset(Predicate<LogPosition> isInCandidateLog,
+      Function<ConsensusMessage.Vote, Optional<LogPosition>> getLast) {
+    IntFunction<Optional<LogPosition>> findLast = voterId -> findVote(voterId).flatMap(getLast);
+    return voters.stream().filter(voter -> isElectable(voter, findLast))
+        .mapToLong(voter -> findLast.apply(voter).filter(isInCandidateLog).map(LogPosition::endOffset).orElse(0L))
         .min().orElse(0);
   }
 
   /** Returns false if a quorum is known to have more complete logs than {@code voterId}. */
-  private boolean isElectable(int voterId) {
-    return findLastPosition(voterId)
+  private boolean isElectable(int voterId, IntFunction<Optional<LogPosition>> findLast) {
+    return findLast.apply(voterId)
         .filter(last -> membership
-            .isQuorum(other -> findLastPosition(other).filter(position -> position.isNewerThan(last)).isPresent()))
+            .isQuorum(other -> findLast.apply(other).filter(position -> position.isNewerThan(last)).isPresent()))
         .isEmpty();
   }
 
-  private Optional<LogPosition> findLastPosition(int voterId) {
+  private Optional<ConsensusMessage.Vote> findVote(int voterId) {
     Grant grant = grants.get(voterId);
     return grant != null && !grant.lost() && grant.envelope().body() instanceof ConsensusMessage.Vote vote
-        ? vote.last()
+        ? Optional.of(vote)
         : Optional.empty();
   }
 

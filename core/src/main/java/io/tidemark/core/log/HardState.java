@@ -12,9 +12,10 @@ import java.util.Optional;
  * @param rollback what the replica had reported as durable on another disk, until it is active on this one; from then
  *        on {@link LogPosition#START}, until it knows that its activation is committed
  * @param activations the newest activation of each node that any entry has named, by node id
+ * @param restoredLast the end of the log when the {@code rollback} was found, for as long as that is present
  */
 public record HardState(long term, boolean voted, boolean lost, Optional<LogPosition> rollback,
-    Map<Integer, Activation> activations) {
+    Map<Integer, Activation> activations, Optional<LogPosition> restoredLast) {
   /** The state of a founding replica. */
   public static final HardState FOUNDING = new HardState(0, false, false);
 
@@ -22,7 +23,7 @@ public record HardState(long term, boolean voted, boolean lost, Optional<LogPosi
   public static final HardState LOST = new HardState(0, false, true);
 
   public HardState(long term, boolean voted, boolean lost) {
-    this(term, voted, lost, Optional.empty(), Map.of());
+    this(term, voted, lost, Optional.empty(), Map.of(), Optional.empty());
   }
 
   public Activation getActivation(int nodeId) {
@@ -39,18 +40,23 @@ public record HardState(long term, boolean voted, boolean lost, Optional<LogPosi
   }
 
   public HardState withVote(long newTerm, boolean newVoted) {
-    return new HardState(newTerm, newVoted, lost, rollback, activations);
+    return new HardState(newTerm, newVoted, lost, rollback, activations, restoredLast);
   }
 
   public HardState withRollback(Optional<LogPosition> position) {
-    return new HardState(term, voted, lost, position, activations);
+    return new HardState(term, voted, lost, position, activations, position.flatMap(_ -> restoredLast));
+  }
+
+  /** Keeps an earlier value, because the log may have been extended since then. */
+  public HardState withRestoredLast(LogPosition last) {
+    return new HardState(term, voted, lost, rollback, activations, rollback.map(_ -> restoredLast.orElse(last)));
   }
 
   public HardState withoutFault() {
-    return new HardState(term, voted, false, rollback.map(_ -> LogPosition.START), activations);
+    return new HardState(term, voted, false, rollback.map(_ -> LogPosition.START), activations, restoredLast);
   }
 
   public HardState withActivations(Map<Integer, Activation> newActivations) {
-    return new HardState(term, voted, lost, rollback, newActivations);
+    return new HardState(term, voted, lost, rollback, newActivations, restoredLast);
   }
 }

@@ -31,7 +31,7 @@ public final class Preconditions {
    *        Only below it can a reader from before the rewind skip records
    * @param mayHaveForgottenNames whether the list of unregistered names has been full, in format 4
    * @param registrationEndOffsets like {@code rewindEndOffsets}, for the registrations since then, any of which may
-   *        have reused a name
+   *        have reused a name, and for the openings before format 3, any of which may have followed a rewind
    */
   public record Image(long settingsEpoch, Map<String, Long> rewindEndOffsets, boolean mayHaveForgottenNames,
       Map<String, Long> registrationEndOffsets) {
@@ -62,6 +62,18 @@ public final class Preconditions {
   /** Returns the consumer's entry of {@link Image#rewindEndOffsets}, or 0. */
   public long getRewindEndOffset(String consumerName) {
     return rewindEndOffsets.getOrDefault(consumerName, 0L);
+  }
+
+  /** Follows each leader command, which may have raised the format from {@code previousFormat}. */
+  public void applyFormatChange(RetentionState retention, int previousFormat) {
+    RetentionData data = retention.getData();
+    if (previousFormat < FormatVersion.V3 && data.formatVersion >= FormatVersion.V4) {
+      data.consumers.values().stream()
+          .filter(consumer -> consumer.isRegistered() && consumer.getOwnership().holder() == Ownership.Holder.INSTANCE
+              && consumer.getCheckpointOffset() < consumer.getOwnership().takeoverEndOffset())
+          .forEach(
+              consumer -> registrationEndOffsets.put(consumer.name(), consumer.getOwnership().takeoverEndOffset()));
+    }
   }
 
   /** Applies the {@link Command.RetentionCommand} of {@code request} to {@code retention}, unless it is stale. */

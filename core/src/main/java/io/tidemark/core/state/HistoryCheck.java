@@ -3,6 +3,7 @@ package io.tidemark.core.state;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
@@ -20,6 +21,10 @@ import java.util.Optional;
 public record HistoryCheck(LeaderEpochIndex history, RetentionState retention, long endOffset,
     LogRequest.Control request) {
   public Optional<Failure> findFailure() {
+    if (retention.getFormatVersion() < FormatVersion.V3 && hasUnverifiablePrecondition()) {
+      return Optional.of(Failure.of(ErrorCode.UNSUPPORTED_VERSION, "the log cannot check the position token of this "
+          + "request until every node is upgraded; finish the upgrade, or run the command with --force"));
+    }
     long leaderEpochId = request.precondition().map(Precondition::leaderEpochId).orElse(LeaderEpochIndex.UNKNOWN);
     return switch (request.command()) {
       // Kafka has no field for a token. The consumer's suspension takes its place.
@@ -38,6 +43,15 @@ public record HistoryCheck(LeaderEpochIndex history, RetentionState retention, l
           checkOffset(Math.min(trim.toOffset(), endOffset), leaderEpochId);
       default -> Optional.empty();
     };
+  }
+
+  /** Returns whether the request could delete records if it is outdated, which only format 3 detects. */
+  private boolean hasUnverifiablePrecondition() {
+    return request.precondition().filter(precondition -> !precondition.isForced() && switch (request.command()) {
+      case ConsumerCommand.EvictConsumer _,ConsumerCommand.UnregisterConsumer _ -> true;
+      case PolicyCommand.UpdateSettings _ -> precondition.settingsEpoch().isPresent();
+      default -> false;
+    }).isPresent();
   }
 
   private Optional<Failure> checkOffset(long offset, long leaderEpochId) {

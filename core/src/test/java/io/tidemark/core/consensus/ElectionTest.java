@@ -77,7 +77,8 @@ class ElectionTest extends ReplicaFixture {
     startCampaign();
     completeFlush();
     var voteForOtherRun =
-        new ConsensusMessage.Vote(nonce - 1, false, Optional.empty(), false, Optional.empty(), Optional.empty());
+        new ConsensusMessage.Vote(nonce - 1, false, Optional.empty(), false, Optional.empty(), Optional.empty(),
+            Optional.empty());
 
     assertThat(receiveMessage(2, 3, createVote())).isEmpty();
     assertThat(receiveMessage(2, 3, createVote())).isEmpty();

@@ -160,7 +160,8 @@ abstract class ReplicaFixture {
   }
 
   final ConsensusMessage createVote() {
-    return new ConsensusMessage.Vote(nonce, false, Optional.empty(), false, Optional.empty(), Optional.empty());
+    return new ConsensusMessage.Vote(nonce, false, Optional.empty(), false, Optional.empty(), Optional.empty(),
+        Optional.empty());
   }
 
   final ConsensusMessage createVoteRequest(LogPosition last) {

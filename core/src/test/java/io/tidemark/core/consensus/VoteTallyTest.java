@@ -11,6 +11,7 @@ import io.tidemark.protocol.model.Membership;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -80,13 +81,29 @@ class VoteTallyTest {
       if (kind != '.') {
         int endOffset = kind - '0';
         LogPosition last = kind == 'X' ? divergent : new LogPosition(endOffset, endOffset == 1 ? 1 : 3, endOffset);
-        var vote = new ConsensusMessage.Vote(1, false, Optional.empty(), false, Optional.empty(), Optional.of(last));
+        var vote = new ConsensusMessage.Vote(1, false, Optional.empty(), false, Optional.empty(), Optional.of(last),
+            Optional.empty());
         tally.addGrant(index + 1, new VoteTally.Grant(new PeerMessage.Consensus(1, 100 + index, false, 4, vote), false,
             false, Optional.of(CANDIDATE_LAST), false));
       }
     }
 
     assertThat(tally.computeSharedEndOffset(last -> !last.equals(divergent))).isEqualTo(expectedEndOffset);
+  }
+
+  /** The first leader after a restore had sent its uncommitted records 6 to 9 to all voters. */
+  @Test
+  void sharesOnlyRecordsThatTheRestoredDisksHad() {
+    VoteTally tally = new VoteTally(FIVE_VOTERS, CANDIDATE_LAST);
+    for (int nodeId = 1; nodeId <= 5; nodeId++) {
+      int restoredEndOffset = nodeId == 1 ? 9 : 5;
+      var vote = new ConsensusMessage.Vote(1, false, Optional.empty(), false, Optional.empty(),
+          Optional.of(new LogPosition(9, 3, 9)), Optional.of(new LogPosition(restoredEndOffset, 3, restoredEndOffset)));
+      tally.addGrant(nodeId, new VoteTally.Grant(new PeerMessage.Consensus(1, 100 + nodeId, false, 4, vote), false,
+          false, Optional.of(CANDIDATE_LAST), false));
+    }
+
+    assertThat(tally.computeSharedEndOffset(_ -> true)).isEqualTo(5);
   }
 
   private static void addGrants(VoteTally tally, String grants) {

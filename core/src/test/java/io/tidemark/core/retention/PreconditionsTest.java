@@ -3,9 +3,10 @@ package io.tidemark.core.retention;
 import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.ANY_EPOCH;
 import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.EntryType;
+import io.tidemark.core.state.HistoryCheck;
+import io.tidemark.core.state.LeaderEpochIndex;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
@@ -14,8 +15,11 @@ import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Precondition;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,30 +87,39 @@ class PreconditionsTest {
   }
 
   @Test
-  void expectedToFailRefusesOutdatedCheckpointAfterRewindAndOpeningInFormat2() {
+  void refusesOutdatedCheckpointAfterRewindAndOpeningInFormat2() {
     startLog(FormatVersion.V2);
     applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
     applyCommand(new ConsumerCommand.OpenConsumer("audit"));
     log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.CURRENT));
+    var preconditions = new Preconditions(image);
+    preconditions.applyFormatChange(log.state, FormatVersion.V2);
+    image = preconditions.createImage();
 
-    Response response = moveCheckpoint(100, 0);
+    assertFenced(moveCheckpoint(100, 0));
+    assertThat(moveCheckpoint(100, getReadEpoch())).isEqualTo(Response.DONE);
+  }
 
-    assertThatThrownBy(() -> assertFenced(response)).isInstanceOf(AssertionError.class);
+  @Test
+  void refusesOutdatedEviction() {
+    startLog(FormatVersion.V3);
+    var precondition = new Precondition(0, getReadEpoch(), Optional.empty(), false);
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
+
+    assertFenced(applyCommand(new ConsumerCommand.EvictConsumer("audit", "late"), Optional.of(precondition)));
   }
 
   @ParameterizedTest
   @ValueSource(ints = {FormatVersion.V2, FormatVersion.V3})
-  void expectedToFailInFormat2RefusesOutdatedEviction(int formatVersion) {
+  void leaderRefusesPreconditionThatTheFormatCannotCheck(int formatVersion) {
     startLog(formatVersion);
-    var precondition = new Precondition(0, getReadEpoch(), Optional.empty(), false);
-    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
+    var precondition = new Precondition(0, getReadEpoch(), Optional.of(0L), false);
 
-    Response response = applyCommand(new ConsumerCommand.EvictConsumer("audit", "late"), Optional.of(precondition));
-
-    if (formatVersion == FormatVersion.V2) {
-      assertThatThrownBy(() -> assertFenced(response)).isInstanceOf(AssertionError.class);
-    } else {
-      assertFenced(response);
+    for (Command command : List.of(new ConsumerCommand.EvictConsumer("audit", "late"),
+        new ConsumerCommand.UnregisterConsumer("audit"), new PolicyCommand.UpdateSettings(Map.of()))) {
+      assertThat(isRefusedByLeader(command, Optional.of(precondition))).isEqualTo(formatVersion == FormatVersion.V2);
+      assertThat(isRefusedByLeader(command, Optional.of(Precondition.FORCED))).isFalse();
+      assertThat(isRefusedByLeader(command, Optional.empty())).isFalse();
     }
   }
 
@@ -131,6 +144,11 @@ class PreconditionsTest {
     log.applyLeaderCommand(log.state.createFormatCommand(formatVersion));
     log.appendUnplanned(100);
     applyCommand(new ConsumerCommand.RegisterConsumer("audit", 50, false, "", ""));
+  }
+
+  private boolean isRefusedByLeader(Command command, Optional<Precondition> precondition) {
+    return new HistoryCheck(new LeaderEpochIndex(List.of(), Optional.empty()), log.state, 100,
+        new LogRequest.Control(1, 0, "tester", command).withPrecondition(precondition)).findFailure().isPresent();
   }
 
   private long getReadEpoch() {

@@ -69,10 +69,12 @@ public sealed interface ConsensusMessage {
    * @param removed whether the log had left the sender before that
    * @param candidateActivation the newest activation of the candidate's node that the sender knows
    * @param last the end of the sender's log; absent before release 0.3.0
+   * @param restoredLast the end of the sender's log when it found the {@code rollback}
    */
   @WireTag(4)
   record Vote(long candidateNonce, boolean lost, Optional<LogPosition> rollback, boolean removed,
-      Optional<Activation> candidateActivation, Optional<LogPosition> last) implements ConsensusMessage {}
+      Optional<Activation> candidateActivation, Optional<LogPosition> last,
+      Optional<LogPosition> restoredLast) implements ConsensusMessage {}
 
   /** The payload holds the entries that follow {@code previous}; it may be empty. */
   @WireTag(5)

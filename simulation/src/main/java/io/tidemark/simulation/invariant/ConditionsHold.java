@@ -66,7 +66,8 @@ public final class ConditionsHold extends Invariant {
     long firstOffset = records.getFirst().offset();
     require(committedIds.add(first.appendId()), "%s is committed again at offset %s", first, firstOffset);
     require(!refusedIds.contains(first.appendId()), "%s is committed after its refusal", first);
-    require(first.endOffset() == BatchCondition.NO_OFFSET || first.endOffset() == firstOffset,
+    require(first.endOffset() == BatchCondition.NO_OFFSET || first.endOffset() == firstOffset
+        || first.endOffset() == 0 && firstOffset == log.getFirstOffset(),
         "%s is committed at offset %s", first, firstOffset);
     for (CommittedLog.StoredRecord record : records) {
       Member member = Member.CODEC.decode(record.value());

@@ -4,16 +4,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.workload.AtomicAppends;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A name never reuses an offset. */
@@ -53,6 +57,21 @@ class RecreatedLogTest extends RestoreScenario {
     assertThatThrownBy(() -> readValues(log)).hasMessageContaining("below the floor 3");
     assertThatThrownBy(() -> commitCommand(log, new ConsumerCommand.RewindConsumer("a", 0)))
         .hasMessageContaining("below the floor 3");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, -1", "-1, 0"})
+  void takesOffsetZeroOfAConditionForTheFirstOffset(long endOffset, long keyOffset) {
+    startCluster(5, 5);
+    Response.LogLocation log = recreateLog(createLogWithTwoRecords());
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("key-conditions", "true")));
+    var session = awaitResult(cluster.client.getAsyncClient().openSession(log, "", TIMEOUT));
+
+    assertThat(awaitResult(session.appendAll(AtomicAppends.createAppend(1, List.of("key"), endOffset, keyOffset))))
+        .isEqualTo(2);
+    assertThatThrownBy(
+        () -> awaitResult(session.appendAll(AtomicAppends.createAppend(2, List.of("key"), endOffset, keyOffset))))
+        .cause().hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
+import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
@@ -13,6 +14,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Precondition;
 import java.nio.charset.StandardCharsets;
@@ -99,6 +101,23 @@ class RestoredOffsetTest extends RestoreScenario {
     // A reader of "discarded" continues at offset 2.
     assertThatThrownBy(() -> countRecordsFrom(log, 2)).hasMessageContaining("restored to offset 1");
     assertThat(countRecordsFrom(log, 1)).isEqualTo(2);
+  }
+
+  @Test
+  void votesNameTheEndOfTheRestoredLogOnlyUntilACommit() {
+    Response.LogLocation log = startWithOneRecord();
+    backUpNodes(FOUNDER_IDS);
+    appendValue(log, "discarded");
+    List<Optional<Long>> endOffsets = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> frame.findConsensusBody(log.logId(), ConsensusMessage.Vote.class)
+        .ifPresent(vote -> endOffsets.add(vote.restoredLast().map(LogPosition::endOffset))));
+
+    restoreWithoutReboot();
+    assertThat(endOffsets).containsOnly(Optional.of(1L));
+
+    endOffsets.clear();
+    rebootAllHosts();
+    assertThat(endOffsets).containsOnly(Optional.empty());
   }
 
   @Test
