@@ -1,6 +1,8 @@
 package io.tidemark.client;
 
+import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.LogStatusQuery;
+import io.tidemark.client.internal.SessionListQuery;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
@@ -243,9 +245,9 @@ public final class TidemarkAdmin {
     Response.LogLocation location = client.resolveLog(logName);
     List<SessionInfo> sessions = new ArrayList<>();
     String afterName = "";
-    while (sessions
-        .addAll(client.queryLog(location, new Query.ListSessions(afterName), SessionResponse.SessionList.class)
-            .sessions())) {
+    while (sessions.addAll(Failures.castResponse(
+        client.await(SessionListQuery.queryPage(client.async, location, afterName, client.timeout)),
+        SessionResponse.SessionList.class).sessions())) {
       afterName = sessions.get(sessions.size() - 1).name();
     }
     return sessions;
