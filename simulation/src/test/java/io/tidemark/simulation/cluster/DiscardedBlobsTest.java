@@ -163,6 +163,21 @@ class DiscardedBlobsTest extends RestoreScenario {
     assertThat(readBlobFiles(cluster.getNode(1))).containsOnlyKeys(expectedBlobs.keySet());
   }
 
+  /** A known issue: only the next page has the hash that tells a page from that of a discarded history. */
+  @Test
+  void expectedToFailServesPageBeforeOneThatNoReplicaHas() throws IOException {
+    createHistories(true);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.kill();
+      writeBlobFile(node, "decisions-1.blob", ByteBuffer.allocate(1));
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    assertThatThrownBy(() -> awaitResult(cluster.client.queryLog(log, new Query.ListDecisions(1))))
+        .hasMessageContaining("decisions-0");
+  }
+
   @Test
   void verifiesBlobsWhoseHeadersHaveNoSha256() throws IOException {
     createHistories(false);

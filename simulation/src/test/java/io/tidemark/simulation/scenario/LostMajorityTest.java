@@ -2,6 +2,7 @@ package io.tidemark.simulation.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
@@ -86,6 +87,29 @@ class LostMajorityTest extends Scenario {
     cluster.runFor(OBSERVATION_TIME);
 
     assertThat(getStatus(nodeC).state()).isEqualTo(expectedState);
+  }
+
+  /** A known issue: the witness keeps the evidence of the erased disk until after the hard state's flush. */
+  @Test
+  void expectedToFailKeepsTrustedDiskUnmarkedWhenKilledDuringActivation() {
+    producer.appendRecord();
+    cluster.awaitConvergence(logId);
+    filter.isolateNodes(nodeA);
+    nodeA.eraseDisk();
+    startNode(nodeA);
+    List.of(nodeB, nodeC).forEach(SimulatedNode::kill);
+    cluster.runFor(OBSERVATION_TIME);
+    filter.removeAllRules();
+    cluster.runFor(OBSERVATION_TIME);
+    var _ = sendRequest(nodeA, new ReplicaRequest.TrustDisk(logId, "alice", "two nodes are gone"));
+    runUntil("the end of the fault in the hard state", () -> !getRaft(nodeA).isLost());
+    long operationCount = nodeA.getFileSystem().getOperationCount();
+    runUntil("the write of the hard state", () -> nodeA.getFileSystem().getOperationCount() > operationCount);
+
+    restartNode(nodeA);
+
+    boolean isMarked = getRaft(nodeA).isRolledBack() && !getRaft(nodeA).isLost();
+    assertThatThrownBy(() -> assertThat(isMarked).isFalse()).isInstanceOf(AssertionError.class);
   }
 
   @Test
