@@ -10,3 +10,7 @@ Considered: without a reboot, the witness could record that the log had gained v
 copy looks the same to the founder, so it would then wait for `log trust-disks`.
 
 **Test.** `IdentityTest.isolatedRestoredFounderDeniesNoExistingLog`.
+
+**On a new host.** `format` now requires `--new-cluster` of an only founder whose marker lists no peer. A loopback address
+is exempt, which keeps local scripts working: all its members share the host and so its marker. Such a founder still founds
+a second cluster if the marker is deleted too. Test: `NodeCommandsTest.formatOfOnlyFounderWithoutMarkerRequiresNewCluster`.

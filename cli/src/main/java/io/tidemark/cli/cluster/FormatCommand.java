@@ -12,14 +12,19 @@ import picocli.CommandLine.Option;
 @Command(name = "format", description = "Prepare a node's empty data directory, once, when founding a cluster. Never "
     + "format a replacement disk: start the server on it, and it recovers from its peers.")
 public final class FormatCommand extends ConfiguredCommand {
-  @Option(names = "--new-cluster", description = "For an only founder: confirm that its previous cluster is deleted, "
-      + "so that it does not wait for that cluster's other nodes.")
+  @Option(names = "--new-cluster", description = "For an only founder: confirm that no other node belongs to an "
+      + "earlier cluster of this cluster-id. Required unless its address is a loopback address.")
   private boolean isNewCluster;
 
   @Override
   protected void run() throws IOException {
     // Formatting opens no socket, so the listen address needs no consent.
     NodeConfig config = loadConfig(true);
+    if (!isNewCluster && config.isReachableOnlyFounder() && NodeProcess.listFormerPeers(config).isEmpty()) {
+      throw createUsageError("node " + config.nodeId() + " is the only founder of cluster " + config.clusterId()
+          + ", and cannot tell whether that exists on other hosts. To found it, add --new-cluster. To replace this "
+          + "node's disk or host, start the server without formatting");
+    }
     List<Integer> formerPeerIds = NodeProcess.format(config, isNewCluster).stream().map(NodeInfo::nodeId).toList();
     if (!formerPeerIds.isEmpty()) {
       getOutput().printNotice("tidemark: this node has already founded cluster " + config.clusterId() + ", which nodes "

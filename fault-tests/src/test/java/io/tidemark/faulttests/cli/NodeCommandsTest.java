@@ -87,6 +87,24 @@ class NodeCommandsTest {
   }
 
   @Test
+  void formatOfOnlyFounderWithoutMarkerRequiresNewCluster() throws IOException {
+    Path config = Files.writeString(directory.resolve("founder.properties"), """
+        cluster-id=first
+        node-id=1
+        nodes=1@rack-a@founder.invalid:7400
+        data-directory=data
+        marker-directory=markers
+        """);
+
+    CommandResult result = cluster.runCommand("format --config", config);
+
+    assertThat(result.exitStatus()).isNotZero();
+    assertThat(result.standardError()).contains("--new-cluster", "without formatting");
+    assertThat(directory.resolve("data")).doesNotExist();
+    cluster.runCommand("format --new-cluster --config", config).expectSuccess();
+  }
+
+  @Test
   void occupiedPortLeavesNoClusterBehind() throws IOException {
     Address address = runningNode.getStatus().address();
 

@@ -121,6 +121,11 @@ public record NodeConfig(String clusterId, int nodeId, NodeInfo ownNode, List<No
     return diskCapacityBytes > 0 ? options.limitToDisk(diskCapacityBytes) : options;
   }
 
+  /** Returns whether this node founds a cluster alone, which nodes on other hosts can join. */
+  public boolean isReachableOnlyFounder() {
+    return nodes.size() == 1 && !isLoopback(getOwnNode().address().host());
+  }
+
   /** Host names other than localhost are not resolved: the answer could change before the node binds its socket. */
   private static boolean isLoopback(String host) {
     try {

@@ -8,6 +8,7 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.replica.PersistentMarkerService;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.server.runtime.WarmUpControl;
@@ -60,6 +61,11 @@ public final class NodeProcess implements AutoCloseable {
   /** Prepares the empty data directory of a founding node; see {@link Node#format}. */
   public static void format(NodeConfig config) throws IOException {
     format(config, false);
+  }
+
+  /** Returns the other members of an only founder's previous cluster, if this host's marker lists any. */
+  public static List<NodeInfo> listFormerPeers(NodeConfig config) {
+    return PersistentMarkerService.listFormerPeers(config, createMarkerStore(config));
   }
 
   /** Returns the former peers that an only founder will wait for. With {@code isNewCluster}, it waits for none. */
