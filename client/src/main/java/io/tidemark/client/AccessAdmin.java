@@ -86,6 +86,14 @@ public final class AccessAdmin {
     commitChange(new AccessChange.RemoveQuota(user));
   }
 
+  /**
+   * Ends the suspension of all grants and tokens that follows a disk restore of the metadata log, if there is one.
+   * First repeat the revocations since the copy. Needs the certificate of a user in {@code admin-users}.
+   */
+  public void confirmRights() {
+    commitChange(new AccessChange.ConfirmRights());
+  }
+
   /** Returns this client's identity, its own grants, tokens and quota, and those that it may manage. */
   public AccessList listAccess() {
     return client.callAnyNode(new AccessRequest.ListAccess(), AccessList.class);

@@ -61,6 +61,7 @@ public final class Node {
         name -> metadata.getAccessStore().describeAccess(services.nodeDirectory().getIdentity().getUuid(), name),
         () -> metadata.getAccessStore().describeSiteAccess(services.nodeDirectory().getIdentity().getUuid()),
         new AccessUploadClaims()));
+    services.rollbackFound().thenRun(metadata.getAccessStore()::distrustStoredCopy);
     network = environment.network();
     security = new NodeSecurity(config, network, metadata.getAccessStore(), router.createMetadataPort(),
         services.resources(), services.clock()::getTimeMillis);

@@ -19,7 +19,7 @@ import picocli.CommandLine.Parameters;
 /** {@code tidemark access}. */
 @Command(name = "access", description = "Manage what users may do with logs. Without a grant, access is denied.",
     subcommands = {AccessCommands.AddGrants.class, AccessCommands.RemoveGrants.class, AccessCommands.ListGrants.class,
-        AccessCommands.ShowIdentity.class})
+        AccessCommands.ConfirmRights.class, AccessCommands.ShowIdentity.class})
 public final class AccessCommands {
   private AccessCommands() {}
 
@@ -90,6 +90,16 @@ public final class AccessCommands {
           .filter(grant -> logName == null || Grant.matchesPattern(grant.logPattern(), logName)).toList();
       getOutput().printList(grants, JsonObject::fromRecord, new Table("USER", "RIGHT", "LOG", "CONSUMER"),
           (table, grant) -> table.addRow(grant.user(), grant.right(), grant.logPattern(), grant.consumerPattern()));
+    }
+  }
+
+  @Command(name = "confirm",
+      description = "Make the grants and tokens valid again after a disk restore. First repeat the lost revocations.")
+  static final class ConfirmRights extends ClientCommand {
+    @Override
+    protected void run(TidemarkClient client) {
+      client.getAccess().confirmRights();
+      getOutput().printResult(new JsonObject().put("confirmed", true), "The listed grants and tokens are valid.");
     }
   }
 

@@ -52,4 +52,15 @@ public sealed interface AccessChange {
   /** Removes a user's quota, which must exist. Needs format 3. */
   @WireTag(63)
   record RemoveQuota(String user) implements AccessChange {}
+
+  /**
+   * Suspends all grants and tokens, because a restore of the metadata log may have lost revocations. Only nodes commit
+   * it, and it applies once per {@code restoreId}. Needs format 4.
+   */
+  @WireTag(5)
+  record SuspendRights(long restoreId) implements AccessChange {}
+
+  /** Ends the suspension of the grants and tokens, if there is one. Needs format 4. */
+  @WireTag(6)
+  record ConfirmRights() implements AccessChange {}
 }

@@ -104,6 +104,10 @@ public final class NodeDirectory {
     quarantinedNodesById = nodes.stream().collect(Collectors.groupingBy(NodeInfo::nodeId));
   }
 
+  public List<NodeInfo> listQuarantinedNodes() {
+    return quarantinedNodesById.values().stream().flatMap(List::stream).toList();
+  }
+
   /** Returns whether this node started on a data directory that was written under other addresses, as a copy does. */
   public boolean mayBeCopy() {
     return mayBeCopy;

@@ -14,16 +14,19 @@ import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.runtime.ScrubScheduler;
 import io.tidemark.transport.EventLoop;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
  * The event loops of a node, and the thread-safe services that they share.
  *
  * @param serviceLoop the element of {@code loops} that runs the timers of these services and other node-wide tasks
+ * @param rollbackFound completes once a replica shows that the data directory may be an old copy
  */
 public record NodeServices(List<EventLoopContext> loops, EventLoopContext serviceLoop, NodeDirectory nodeDirectory,
     ClusterClock clock, PeerHealth peerHealth, NodeResources resources, BackgroundReadLimiter backgroundReads,
-    ScrubScheduler scrubScheduler, FetchRanges fetchRanges, ArchiveResources archives, ProxyRegistry proxies) {
+    ScrubScheduler scrubScheduler, FetchRanges fetchRanges, ArchiveResources archives, ProxyRegistry proxies,
+    CompletableFuture<Void> rollbackFound) {
   public static NodeServices create(NodeConfig config, NodeEnvironment environment) {
     List<? extends EventLoop> eventLoops = environment.network().getEventLoops();
     EventLoop timerLoop = eventLoops.getFirst();
@@ -40,7 +43,7 @@ public record NodeServices(List<EventLoopContext> loops, EventLoopContext servic
         new BackgroundReadLimiter(config.catchUpBytesPerSecond(), timerLoop.getNanoTime()),
         new ScrubScheduler(timerLoop),
         new FetchRanges(), new ArchiveResources(config.archive(), environment),
-        new ProxyRegistry(nodeDirectory.getIdentity(), timerLoop::getNanoTime));
+        new ProxyRegistry(nodeDirectory.getIdentity(), timerLoop::getNanoTime), new CompletableFuture<>());
   }
 
   /** May be called from any thread. */

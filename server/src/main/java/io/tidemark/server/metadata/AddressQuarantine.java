@@ -10,6 +10,7 @@ import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.io.ValueFile;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -31,6 +32,10 @@ public final class AddressQuarantine {
   private final Executor diskExecutor;
   private final ValueFile<State> file;
   private Runnable onEnded = () -> {};
+  private CompletableFuture<Void> lastWrite = CompletableFuture.completedFuture(null);
+  /** Whether the node has neither a stored catalog nor a current one, nor an answer of a seed. */
+  private boolean isCatalogEmpty;
+  private boolean awaitsPeer;
 
   public AddressQuarantine(NodeConfig config, NodeDirectory directory, StorageContext storage) {
     this.config = config;
@@ -45,6 +50,7 @@ public final class AddressQuarantine {
     onEnded = listener;
     List<NodeInfo> stored = file.readValue().map(State::nodes).orElse(List.of());
     List<NodeInfo> listed = storedCatalog.getNodes().stream().map(NodeEntry::node).toList();
+    isCatalogEmpty = listed.isEmpty();
     List<NodeInfo> quarantined = Stream.of(stored, listed).filter(nodes -> nodes.stream().noneMatch(this::isConfigured))
         .flatMap(List::stream).filter(node -> node.nodeId() != config.nodeId()).distinct().toList();
     if (!quarantined.equals(stored)) {
@@ -74,15 +80,50 @@ public final class AddressQuarantine {
     }
     LOGGER.info("node {} at {} is a member, so this node uses the former addresses again", node.nodeId(),
         node.address());
-    directory.setQuarantinedNodes(List.of());
+    replaceNodes(List.of());
     onEnded.run();
-    diskExecutor.execute(() -> {
+  }
+
+  /**
+   * Must precede each use of a current catalog. A founder has no seed, so if it has an empty disk and is listed at
+   * another address, it uses no listed address until another node has told it which to ignore.
+   */
+  public void checkCatalog(Catalog catalog) {
+    awaitsPeer |= isCatalogEmpty && catalog.findNode(config.nodeId())
+        .filter(entry -> !entry.node().address().equals(config.getOwnNode().address())).isPresent();
+    isCatalogEmpty = false;
+  }
+
+  public boolean awaitsPeer() {
+    return awaitsPeer;
+  }
+
+  /** Takes over the quarantine of a peer, because a node with an empty disk cannot tell that it joins a copy. */
+  void adoptQuarantine(List<NodeInfo> peerNodes) {
+    List<NodeInfo> nodes = peerNodes.stream().filter(node -> node.nodeId() != config.nodeId()).toList();
+    if ((isCatalogEmpty || awaitsPeer) && !nodes.isEmpty() && directory.listQuarantinedNodes().isEmpty()
+        && nodes.stream().noneMatch(this::isConfigured)) {
+      LOGGER.warn("a peer may be a copy, so this node ignores the former addresses of nodes {} too",
+          nodes.stream().map(NodeInfo::nodeId).distinct().toList());
+      directory.markPossibleCopy();
+      replaceNodes(nodes);
+    }
+    isCatalogEmpty = false;
+    if (awaitsPeer) {
+      awaitsPeer = false;
+      onEnded.run();
+    }
+  }
+
+  private void replaceNodes(List<NodeInfo> nodes) {
+    directory.setQuarantinedNodes(nodes);
+    lastWrite = lastWrite.thenRunAsync(() -> {
       try {
-        file.writeValue(new State(List.of()));
+        file.writeValue(new State(nodes));
       } catch (IOException e) {
-        LOGGER.warn("cannot store that the former addresses are in use, so a restart ignores them: {}", e.toString());
+        LOGGER.warn("cannot store which former addresses to ignore, so a restart undoes the change: {}", e.toString());
       }
-    });
+    }, diskExecutor);
   }
 
   private boolean isConfigured(NodeInfo node) {

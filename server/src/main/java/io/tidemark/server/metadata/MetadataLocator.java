@@ -122,7 +122,8 @@ public final class MetadataLocator {
   /** Asks a random node if it is time to. {@code isSearching} tells that the metadata log has not been reached yet. */
   public void queryIfDue(boolean isSearching) {
     long now = loop.eventLoop().getNanoTime();
-    if (now - lastQueryNanos < (isSearching ? SEARCH_INTERVAL_NANOS : CHECK_INTERVAL_NANOS)) {
+    if (now
+        - lastQueryNanos < (isSearching || quarantine.awaitsPeer() ? SEARCH_INTERVAL_NANOS : CHECK_INTERVAL_NANOS)) {
       return;
     }
     lastQueryNanos = now;
@@ -150,6 +151,10 @@ public final class MetadataLocator {
       boolean isTrusted = isSearching && config.seeds().contains(address);
       if (isTrusted) {
         quarantine.confirmMember(description.node());
+      }
+      if (isTrusted
+          || quarantine.awaitsPeer() && description.founding() == StatusResponse.NodeDescription.Founding.FOUNDED) {
+        quarantine.adoptQuarantine(description.quarantinedNodes());
       }
       if (reported.placementVersion() >= location.placementVersion()) {
         reported.replicas().stream().filter(node -> isTrusted || directory.findNode(node.nodeId()).isEmpty())

@@ -48,6 +48,7 @@ public final class MetadataLog implements SubscriptionListener {
   private final AsyncClient client;
   private final MetadataLocator locator;
   private final AccessStore accessStore;
+  private final RestoredRightsCheck rightsCheck;
   private final Consumer<Catalog.Changes> onChanged;
   private final Catalog catalog = new Catalog();
   private final Set<Waiter> waiters = new LinkedHashSet<>();
@@ -60,12 +61,13 @@ public final class MetadataLog implements SubscriptionListener {
   private boolean closed;
 
   /** {@code onChanged} is called only while the catalog is {@linkplain #isCurrent current}. */
-  public MetadataLog(AsyncClient client, MetadataLocator locator, AccessStore accessStore,
+  public MetadataLog(AsyncClient client, MetadataLocator locator, AccessStore accessStore, boolean enforcesRights,
       Consumer<Catalog.Changes> onChanged) {
     this.accessStore = accessStore;
     this.client = client;
     this.locator = locator;
     this.onChanged = onChanged;
+    rightsCheck = new RestoredRightsCheck(client, this, accessStore, enforcesRights);
   }
 
   /** Returns the catalog as far as this node has read it. */
@@ -92,6 +94,10 @@ public final class MetadataLog implements SubscriptionListener {
    */
   public boolean isCurrent() {
     return current;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   void restoreSnapshot(MetadataSnapshot snapshot) {
@@ -130,6 +136,11 @@ public final class MetadataLog implements SubscriptionListener {
       }
       return awaitOffset(endOffset, timeout);
     });
+  }
+
+  /** Completes once the access store enforces everything that is committed now. */
+  public CompletableFuture<?> readCurrentRights(Duration timeout) {
+    return readCurrentCatalog(timeout).thenCompose(_ -> rightsCheck.updateRights());
   }
 
   /** Completes once the record is committed and in the catalog. The controller writes through a session of its own. */
@@ -217,7 +228,7 @@ public final class MetadataLog implements SubscriptionListener {
   private void discardHistory() {
     LOGGER.warn("the metadata log has lost records that this node had read, so the node reads it again");
     updateCatalog(target -> target.restoreImage(new Catalog().createImage()));
-    accessStore.discardHistory();
+    rightsCheck.discardHistory();
     leaderEpochId = 0;
     current = false;
     openingEndOffset = Long.MAX_VALUE;
@@ -251,7 +262,7 @@ public final class MetadataLog implements SubscriptionListener {
       return;
     }
     current = true;
-    accessStore.markCaughtUp();
+    rightsCheck.updateRights();
     onChanged.accept(catalog.takeChanges());
     List<Waiter> satisfied = waiters.stream().filter(waiter -> waiter.offset() <= catalog.getNextOffset()).toList();
     satisfied.forEach(waiters::remove);

@@ -120,6 +120,9 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   void start() {
     setup.services().scrubScheduler().addReplica(scrubTurn);
+    if (replica.getRaft().isRolledBack() && !replica.getRaft().isLost()) {
+      setup.services().rollbackFound().complete(null);
+    }
     requestDrain();
   }
 

@@ -111,7 +111,8 @@ public final class MetadataService {
     locator = new MetadataLocator(replicas, quarantine);
     accessStore = new AccessStore(environment.storage(), config.dataDirectory(),
         retry -> loop.eventLoop().execute(() -> loop.eventLoop().schedule(CatalogFile.RETRY_DELAY_NANOS, retry)));
-    metadataLog = new MetadataLog(loop.client(), locator, accessStore, this::applyChanges);
+    metadataLog = new MetadataLog(loop.client(), locator, accessStore, config.security().tlsFiles().isPresent(),
+        this::applyChanges);
     Catalog catalog = metadataLog.getCatalog();
     catalogFile = new CatalogFile(environment.storage(), config.dataDirectory(), eventLoop, metadataLog);
     catalogFile.loadCatalog();
@@ -247,7 +248,7 @@ public final class MetadataService {
     return new StatusResponse.NodeDescription(config.clusterId(), config.getOwnNode(), processNonce,
         space.getCapacityBytes(), locator.getAdvertisedLocation(), locator.getMembership(), warmUp.isRunning(),
         formatVersion, founding.describeFounding(), nodeDirectory.getIdentity().suggestUuid(), bootNonce,
-        maxReplicaCount);
+        maxReplicaCount, nodeDirectory.listQuarantinedNodes());
   }
 
   private void runTick() {
@@ -276,6 +277,7 @@ public final class MetadataService {
     }
     Catalog catalog = metadataLog.getCatalog();
     nodeDirectory.raiseClusterFormat(catalog.getFormatVersion());
+    quarantine.checkCatalog(catalog);
     boolean hasNewAddress = false;
     for (int nodeId : changes.nodeIds()) {
       hasNewAddress |= catalog.findNode(nodeId).map(this::updateDirectory).orElse(false);
@@ -297,7 +299,9 @@ public final class MetadataService {
       return false;
     }
     Optional<Address> previous = nodeDirectory.findNode(entry.getNodeId()).map(NodeInfo::address);
-    nodeDirectory.putNode(entry.node());
+    if (!quarantine.awaitsPeer()) {
+      nodeDirectory.putNode(entry.node());
+    }
     nodeDirectory.setDrained(entry.getNodeId(), entry.state() != NodeState.ACTIVE);
     return !previous.equals(Optional.of(entry.node().address()));
   }

@@ -30,7 +30,7 @@ record SecurityPort(MetadataService service, MetadataLog metadataLog, ReplicaMan
 
   @Override
   public CompletableFuture<?> readCommittedRecords(Duration timeout) {
-    return callOnEventLoop(() -> metadataLog.readCurrentCatalog(timeout));
+    return callOnEventLoop(() -> metadataLog.readCurrentRights(timeout));
   }
 
   @Override

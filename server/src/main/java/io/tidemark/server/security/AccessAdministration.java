@@ -60,6 +60,12 @@ final class AccessAdministration {
       return CompletableFuture.completedFuture(answer.get());
     }
     validateChange(request.change());
+    if (request.change() instanceof AccessChange.ConfirmRights && !policy.isSuspended()) {
+      return CompletableFuture.completedFuture(security.areRightsSuspended()
+          ? Failure.of(ErrorCode.UNSUPPORTED_VERSION,
+              "confirming the rights needs cluster format 4; start and upgrade all nodes, and retry")
+          : Response.DONE);
+    }
     Optional<AccessRecord.Sender> sender =
         metadata.getClusterFormat() < FormatVersion.V2 ? Optional.empty() : security.describeSender(identity);
     var record =
@@ -107,6 +113,10 @@ final class AccessAdministration {
         if (policy.findToken(tokenId).isEmpty()) {
           throw new IllegalArgumentException("no token has this id; see 'tidemark token list'");
         }
+      }
+      case AccessChange.SuspendRights _ -> throw new IllegalArgumentException("only a restore suspends the rights");
+      case AccessChange.ConfirmRights _ -> {
+        // It has no argument.
       }
       case AccessChange.SetQuota set -> validateQuota(set);
       case AccessChange.RemoveQuota(String user) -> {

@@ -17,18 +17,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The grants, tokens and quotas after a prefix of the metadata log. Any thread reads it without a lock. */
 final class AccessPolicy {
   private static final int REMEMBERED_REQUEST_COUNT = 1024;
+  private static final int REMEMBERED_RESTORE_COUNT = 64;
 
   /** A token as it is stored. */
   record StoredToken(TokenInfo info, String hash) {}
 
   /** The whole policy. Its encoding is a disk format. */
   record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests,
-      CommandDeduplicationTable.Image stampedRequests, List<Quota> quotas, long changeMillis) {}
+      CommandDeduplicationTable.Image stampedRequests, List<Quota> quotas, long changeMillis, boolean suspended,
+      List<Long> restoreIds) {}
 
   /** All of a user's grants with a wildcard share one key, so a check scans only those and one log's. */
   private record Key(String user, String logName) {
@@ -47,9 +50,13 @@ final class AccessPolicy {
   /** The time of the last change, made to rise. Unlike the offset, it orders changes across a restore of the disks. */
   private long changeMillis;
   private int grantCount;
+  private volatile boolean suspended;
+  /** The restores for which the rights have been suspended, oldest first. */
+  private volatile List<Long> restoreIds = List.of();
 
   /** Replaces the policy. A right that both have never lapses. */
   synchronized void restoreImage(Image image) {
+    suspended |= image.suspended();
     nextOffset = image.nextOffset();
     changeMillis = image.changeMillis();
     Set<Grant> keptGrants = Set.copyOf(image.grants());
@@ -62,6 +69,8 @@ final class AccessPolicy {
     quotas.values().retainAll(Set.copyOf(image.quotas()));
     recentRequests.addAll(image.recentRequests());
     stampedRequests.restoreImage(image.stampedRequests());
+    suspended = image.suspended();
+    restoreIds = image.restoreIds();
   }
 
   /** Returns the offset that follows the last applied record. */
@@ -71,7 +80,8 @@ final class AccessPolicy {
 
   synchronized Image createImage() {
     return new Image(nextOffset, grants.values().stream().flatMap(Set::stream).toList(), List.copyOf(tokens.values()),
-        List.copyOf(recentRequests), stampedRequests.createImage(), List.copyOf(quotas.values()), changeMillis);
+        List.copyOf(recentRequests), stampedRequests.createImage(), List.copyOf(quotas.values()), changeMillis,
+        suspended, restoreIds);
   }
 
   /**
@@ -108,8 +118,24 @@ final class AccessPolicy {
         quotas.compute(set.user(), (_, _) -> quota.equals(unlimited) ? null : quota);
       }
       case AccessChange.RemoveQuota remove -> quotas.remove(remove.user());
+      case AccessChange.SuspendRights suspension -> suspendRights(suspension.restoreId());
+      case AccessChange.ConfirmRights _ -> suspended = false;
     }
     return true;
+  }
+
+  boolean isSuspended() {
+    return suspended;
+  }
+
+  boolean hasRecordedRestore(long restoreId) {
+    return restoreIds.contains(restoreId);
+  }
+
+  /** Returns whether this policy has a grant or a token that {@code other} lacks. */
+  boolean hasRightsBeyond(AccessPolicy other) {
+    return !other.tokens.keySet().containsAll(tokens.keySet())
+        || !grants.values().stream().flatMap(Set::stream).allMatch(other::containsGrant);
   }
 
   /** Returns the answer to a request that must not be applied, because it has been or may have been. */
@@ -183,8 +209,16 @@ final class AccessPolicy {
 
   private boolean isAllowed(AccessRecord.Sender sender, AccessChange change) {
     Identity identity = sender.identity();
-    return (identity.tokenId().isEmpty() || tokens.containsKey(identity.tokenId()))
+    return !suspended && (identity.tokenId().isEmpty() || tokens.containsKey(identity.tokenId()))
         && (!sender.needsGrant() || isGranted(identity.name(), Permissions.forChange(change)));
+  }
+
+  private void suspendRights(long restoreId) {
+    if (!hasRecordedRestore(restoreId)) {
+      suspended |= grantCount + tokens.size() > 0;
+      restoreIds = Stream.concat(restoreIds.stream(), Stream.of(restoreId))
+          .skip(restoreIds.size() < REMEMBERED_RESTORE_COUNT ? 0 : 1).toList();
+    }
   }
 
   private void addGrant(Grant grant) {

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
@@ -39,6 +40,8 @@ public final class AccessStore {
    */
   private volatile @Nullable AccessPolicy replayed = new AccessPolicy();
   private volatile boolean complete;
+  /** The id of the last restore of the metadata log that this process has noticed, or 0. */
+  private volatile long restoreId;
   private boolean modified;
   private boolean writing;
 
@@ -72,8 +75,15 @@ public final class AccessStore {
   public synchronized void markCaughtUp() {
     AccessPolicy replaying = replayed;
     if (replaying != null) {
-      modified |= policy.getNextOffset() + replaying.getNextOffset() > 0;
-      policy.restoreImage(replaying.createImage());
+      AccessPolicy.Image enforced = policy.createImage();
+      AccessPolicy.Image current = replaying.createImage();
+      // A restore that looks like a power loss shows only in a copy that has the lost revocations.
+      if (enforced.nextOffset() > current.nextOffset() && enforced.changeMillis() > current.changeMillis()
+          && replaying.hasRightsBeyond(policy) && (restoreId == 0 || replaying.hasRecordedRestore(restoreId))) {
+        restoreId = enforced.changeMillis();
+      }
+      modified |= enforced.nextOffset() + current.nextOffset() > 0;
+      policy.restoreImage(current);
       replayed = null;
     }
     complete = true;
@@ -84,6 +94,25 @@ public final class AccessStore {
   public synchronized void discardHistory() {
     replayed = new AccessPolicy();
     complete = false;
+  }
+
+  /** Reports that the stored copy may be from a backup. No right counts until the node has read the metadata log. */
+  public synchronized void distrustStoredCopy() {
+    if (complete && !isCaughtUp()) {
+      complete = false;
+      executor.execute(this::deleteFile);
+    }
+  }
+
+  /** Reports the last restore that the metadata log has recorded. Unless that is confirmed, it suspends the rights. */
+  public void reportRestore(long id) {
+    restoreId = id;
+  }
+
+  /** Returns the id of a restore for which the metadata log lacks an {@link AccessChange.SuspendRights}. */
+  public OptionalLong findUnrecordedRestore() {
+    long id = restoreId;
+    return id == 0 || policy.hasRecordedRestore(id) ? OptionalLong.empty() : OptionalLong.of(id);
   }
 
   /** Returns the grants and tokens for a snapshot of the metadata log. */
@@ -106,10 +135,10 @@ public final class AccessStore {
 
   /** Returns a number that changes with the result of {@link #describeAccess}. */
   public long getVersion() {
-    return complete ? policy.getNextOffset() : 0;
+    return complete && !isSuspended() ? policy.getNextOffset() : 0;
   }
 
-  /** Returns the grants on a log or partition, and their users' tokens and quotas; none until the copy is complete. */
+  /** Returns the grants on a log or partition, and their users' tokens and quotas; none until the copy is enforced. */
   public ArchivedAccess describeAccess(String clusterUuid, String name) {
     String logName = Partitions.getLogName(name);
     return describeGrants(clusterUuid, grant -> Grant.matchesPattern(grant.logPattern(), logName));
@@ -130,12 +159,18 @@ public final class AccessStore {
     return complete;
   }
 
+  /** Returns whether no grant or token counts, because a restore may have undone its revocation. */
+  boolean isSuspended() {
+    // The policy records a restore after it has suspended the rights, so this order misses neither.
+    return findUnrecordedRestore().isPresent() || policy.isSuspended();
+  }
+
   AccessPolicy getPolicy() {
     return policy;
   }
 
   private ArchivedAccess describeGrants(String clusterUuid, Predicate<Grant> filter) {
-    if (!complete) {
+    if (!complete || isSuspended()) {
       return new ArchivedAccess(List.of(), List.of(), List.of(), clusterUuid, 0, 0);
     }
     AccessPolicy.Image image = policy.createImage();
@@ -148,10 +183,24 @@ public final class AccessStore {
   }
 
   private synchronized void startWrite() {
-    if (complete && modified && !writing) {
+    // Until a restore is recorded, the stored copy may be the only evidence of it.
+    if (complete && modified && !writing && findUnrecordedRestore().isEmpty()) {
       writing = true;
       modified = false;
       executor.execute(this::writeFile);
+    }
+  }
+
+  /** A later run may no longer notice the restore. Holds the lock, so that it deletes no newer copy. */
+  private synchronized void deleteFile() {
+    try {
+      if (!complete) {
+        file.deleteValue();
+      }
+    } catch (IOException e) {
+      LOGGER.warn(
+          "cannot delete the restored grants and tokens, so a restart without a majority would enforce them: {}",
+          e.toString());
     }
   }
 
@@ -182,6 +231,9 @@ public final class AccessStore {
       case AccessChange.RemoveToken remove -> "revoked token " + remove.tokenId();
       case AccessChange.SetQuota set -> "applied " + set;
       case AccessChange.RemoveQuota remove -> "removed the quota of user " + remove.user();
+      case AccessChange.SuspendRights _ -> "suspended the grants and tokens, because the metadata log was restored; "
+          + "repeat the revocations since its copy, and run 'tidemark access confirm'";
+      case AccessChange.ConfirmRights _ -> "confirmed the grants and tokens";
     };
   }
 }

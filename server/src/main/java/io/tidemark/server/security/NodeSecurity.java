@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NodeSecurity implements ConnectionGate {
   private static final String INVALID_TOKEN = "the token is unknown, expired or revoked; ask an admin for a new one";
+  private static final String SUSPENDED_RIGHTS = "all grants and tokens are suspended, because a restore of the "
+      + "metadata log may have undone revocations; with the certificate of a user in admin-users, repeat those and run "
+      + "'tidemark access confirm'";
 
   /** The first connections of a process take longer than later ones. */
   private static final Duration FIRST_BARRIER_TIMEOUT = Duration.ofSeconds(2);
@@ -200,6 +203,10 @@ public final class NodeSecurity implements ConnectionGate {
     if (!identity.tokenId().isEmpty() && findValidToken(identity.tokenId()).isEmpty()) {
       return refuse(INVALID_TOKEN);
     }
+    if (store.isSuspended() && isRevocable(identity)
+        && !(identity.tokenId().isEmpty() && permission instanceof Permission.Authenticated)) {
+      return Optional.of(Failure.of(ErrorCode.ACCESS_DENIED, SUSPENDED_RIGHTS));
+    }
     boolean isAllowed = switch (permission) {
       case Permission.Authenticated _ -> true;
       case Permission.NodeOnly _ -> false;
@@ -214,6 +221,10 @@ public final class NodeSecurity implements ConnectionGate {
     return store.isCaughtUp() || refreshAttempted || !isRevocable(identity)
         ? Optional.empty()
         : Optional.of(createUnavailableFailure());
+  }
+
+  boolean areRightsSuspended() {
+    return store.isSuspended();
   }
 
   Quota getQuota(String user) {

@@ -126,6 +126,8 @@ public final class Permissions {
       case AccessChange.AddToken _ -> Permission.CLUSTER_ADMIN;
       case AccessChange.RemoveToken _ -> Permission.CLUSTER_ADMIN;
       case AccessChange.SetQuota _,AccessChange.RemoveQuota _ -> Permission.CLUSTER_ADMIN;
+      case AccessChange.SuspendRights _ -> Permission.NODE;
+      case AccessChange.ConfirmRights _ -> Permission.CLUSTER_ADMIN;
     };
   }
 

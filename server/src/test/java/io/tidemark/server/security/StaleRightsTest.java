@@ -156,6 +156,24 @@ class StaleRightsTest implements MetadataPort, Connection {
     assertFailure(sendRequest(Identity.ofUser("u0"), new ReplicaRequest.DescribeReplica(7)), ErrorCode.ACCESS_DENIED);
   }
 
+  @Test
+  void suspendsRightsIfTheLogHasLostARevocationThatTheNodeHadRead() throws IOException {
+    commitChange(REVOCATION);
+    readCommittedRecords(BARRIER_TIMEOUT);
+    committedRecords.removeLast();
+
+    for (int restartCount = 0; restartCount < 2; restartCount++) {
+      restartNode();
+      readCommittedRecords(BARRIER_TIMEOUT);
+      assertFailure(sendRequest(HOLDER, TRIM), ErrorCode.ACCESS_DENIED);
+    }
+    commitChange(new AccessChange.SuspendRights(store.findUnrecordedRestore().orElseThrow()));
+    assertFailure(sendRequest(HOLDER, TRIM), ErrorCode.ACCESS_DENIED);
+    assertThat(sendRequest(Identity.ofUser("operator"),
+        new AccessRequest.ChangeAccess(99, new AccessChange.ConfirmRights(), 1))).isEqualTo(Response.DONE);
+    assertThat(sendRequest(HOLDER, TRIM)).isInstanceOf(LogRequest.Control.class);
+  }
+
   @ParameterizedTest
   @MethodSource("listChanges")
   void refusesChangeOfRevocableAdminWithoutMajority(Message request) {

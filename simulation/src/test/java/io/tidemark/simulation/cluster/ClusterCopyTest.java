@@ -29,13 +29,7 @@ class ClusterCopyTest extends RestoreScenario {
     Response.LogLocation log = startClusterWithLog(founderCount);
     List<Integer> copiedIds = IntStream.rangeClosed(firstCopiedId, lastCopiedId).boxed().toList();
     copiedIds.forEach(nodeId -> cluster.getNode(nodeId).kill());
-    Set<String> leakedMessageTypes = new TreeSet<>();
-    cluster.getNetwork().addObserver(frame -> {
-      if (frame.senderId() >= LargeCluster.FIRST_COPY_HOST_ID && frame.receiverId() < LargeCluster.FIRST_COPY_HOST_ID
-          && frame.receiverId() > 0 && !copiedIds.contains(frame.receiverId())) {
-        leakedMessageTypes.add(frame.message().getClass().getSimpleName());
-      }
-    });
+    Set<String> leakedMessageTypes = recordLeaks(copiedIds);
 
     List<SimulatedNode> copies = copiedIds.stream().map(cluster::startCopyAtOtherAddress).toList();
     cluster.runFor(Duration.ofSeconds(10));
@@ -72,6 +66,42 @@ class ClusterCopyTest extends RestoreScenario {
 
     assertThat(appendThroughCopy(moved)).isOne();
     assertThat(cluster.listNodes().nodes()).anyMatch(summary -> summary.node().equals(moved.getInfo()));
+  }
+
+  /** Node 5 is a founder, and node 10 joins through seeds. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 10})
+  void emptyNodeOfCopySendsNothingToOriginal(int emptyNodeId) {
+    Response.LogLocation log = startClusterWithLog(5);
+    FOUNDER_IDS.forEach(nodeId -> cluster.getNode(nodeId).kill());
+    Set<String> leakedMessageTypes = recordLeaks(FOUNDER_IDS);
+    FOUNDER_IDS.stream().filter(nodeId -> nodeId != emptyNodeId).forEach(cluster::startCopyAtOtherAddress);
+    cluster.runFor(Duration.ofSeconds(10));
+
+    SimulatedNode empty = cluster.createNodeOfCopy(emptyNodeId, Map.of());
+    empty.eraseDisk();
+    for (int startCount = 0; startCount < 2; startCount++) {
+      empty.kill();
+      empty.start();
+      cluster.runFor(Duration.ofSeconds(10));
+    }
+
+    assertThat(empty.getCatalogOffset()).isPositive();
+    assertThatThrownBy(() -> appendThroughCopy(empty)).isInstanceOf(CompletionException.class);
+    assertThat(leakedMessageTypes).isEmpty();
+    assertThat(readValues(log)).containsExactly("original");
+  }
+
+  /** Returns the types of the messages that copies send to the running originals from now on. */
+  private Set<String> recordLeaks(List<Integer> copiedIds) {
+    Set<String> leakedMessageTypes = new TreeSet<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.senderId() >= LargeCluster.FIRST_COPY_HOST_ID && frame.receiverId() < LargeCluster.FIRST_COPY_HOST_ID
+          && frame.receiverId() > 0 && !copiedIds.contains(frame.receiverId())) {
+        leakedMessageTypes.add(frame.message().getClass().getSimpleName());
+      }
+    });
+    return leakedMessageTypes;
   }
 
   private Response.LogLocation startClusterWithLog(int founderCount) {

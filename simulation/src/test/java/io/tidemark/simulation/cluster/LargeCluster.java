@@ -110,13 +110,18 @@ final class LargeCluster {
   }
 
   SimulatedNode startCopyAtOtherAddress(int nodeId, Map<String, String> overrides) {
-    Map<String, String> own = createSettings(nodeId, "node-" + nodeId + ":7400");
-    own.replaceAll((_, value) -> value.replace("node-", "copy-"));
-    own.putAll(overrides);
-    SimulatedNode copy = new SimulatedNode(world, NodeConfig.parse(own), FIRST_COPY_HOST_ID + nodeId);
+    SimulatedNode copy = createNodeOfCopy(nodeId, overrides);
     copy.restoreDisk(getNode(nodeId).getFileSystem().copyImage());
     copy.start();
     return copy;
+  }
+
+  /** Returns a stopped node with the addresses of {@link #startCopyAtOtherAddress}, and without a copied disk. */
+  SimulatedNode createNodeOfCopy(int nodeId, Map<String, String> overrides) {
+    Map<String, String> own = createSettings(nodeId, "node-" + nodeId + ":7400");
+    own.replaceAll((_, value) -> value.replace("node-", "copy-"));
+    own.putAll(overrides);
+    return new SimulatedNode(world, NodeConfig.parse(own), FIRST_COPY_HOST_ID + nodeId);
   }
 
   /** Returns a client that knows only {@code copy} at first. */

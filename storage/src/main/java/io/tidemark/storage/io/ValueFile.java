@@ -23,6 +23,12 @@ public final class ValueFile<T> {
     return format.readFile(fileSystem, file);
   }
 
+  /** Durably removes the value. */
+  public void deleteValue() throws IOException {
+    fileSystem.delete(file);
+    fileSystem.flushDirectory(file.resolveSibling(""));
+  }
+
   /** Durably replaces the value. */
   public void writeValue(T value) throws IOException {
     format.writeFile(fileSystem, file, value);

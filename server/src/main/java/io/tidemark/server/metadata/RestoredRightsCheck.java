@@ -1,0 +1,97 @@
+package io.tidemark.server.metadata;
+
+import io.tidemark.client.internal.AsyncClient;
+import io.tidemark.client.internal.Failures;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.Query;
+import io.tidemark.server.catalog.CatalogRecord;
+import io.tidemark.server.security.AccessRecord;
+import io.tidemark.server.security.AccessStore;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Asks the metadata log whether it was restored before the node enforces the rights that it has read there, and commits
+ * their suspension if no other node has. Runs on that log's event loop.
+ */
+final class RestoredRightsCheck {
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+  private static final long RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+
+  private final AsyncClient client;
+  private final MetadataLog metadataLog;
+  private final AccessStore store;
+  private final boolean enforcesRights;
+  private boolean queried;
+  private int historyCount;
+  private @Nullable CompletableFuture<?> runningCheck;
+
+  RestoredRightsCheck(AsyncClient client, MetadataLog metadataLog, AccessStore store, boolean enforcesRights) {
+    this.client = client;
+    this.metadataLog = metadataLog;
+    this.store = store;
+    this.enforcesRights = enforcesRights;
+  }
+
+  /** Reports that the metadata log is read again from its start. */
+  void discardHistory() {
+    store.discardHistory();
+    queried = false;
+    historyCount++;
+  }
+
+  /** Completes once the store enforces the rights of the catalog, which must be current. A failure is retried. */
+  CompletableFuture<?> updateRights() {
+    if (queried || !enforcesRights) {
+      store.markCaughtUp();
+    }
+    if (runningCheck != null) {
+      return runningCheck;
+    }
+    if (!enforcesRights || queried && !needsSuspensionRecord()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    CompletableFuture<?> step = queried ? appendSuspension() : queryRestore();
+    CompletableFuture<?> check = step.whenCompleteAsync((_, error) -> {
+      runningCheck = null;
+      if (error != null) {
+        client.getEventLoop().schedule(RETRY_DELAY_NANOS, this::updateRightsIfCurrent);
+      }
+    }, client.getEventLoop()).thenCompose(_ -> updateRightsIfCurrent());
+    runningCheck = check;
+    return check;
+  }
+
+  private CompletableFuture<?> updateRightsIfCurrent() {
+    return metadataLog.isCurrent() && !metadataLog.isClosed() ? updateRights()
+        : CompletableFuture.completedFuture(null);
+  }
+
+  /** Every log records its last restore for Kafka readers, and nothing ends that record in the metadata log. */
+  private CompletableFuture<?> queryRestore() {
+    int queriedHistoryCount = historyCount;
+    return client.queryLog(metadataLog.getLocation(), new Query.FindStart(""), TIMEOUT).thenAccept(response -> {
+      if (queriedHistoryCount == historyCount) {
+        Failures.castResponse(response, ConsumerResponse.StartPoint.class).kafkaReadSuspension()
+            .ifPresent(restore -> store.reportRestore(restore.id()));
+        queried = true;
+      }
+    });
+  }
+
+  private boolean needsSuspensionRecord() {
+    return store.findUnrecordedRestore().isPresent() && metadataLog.getCatalog().getFormatVersion() >= FormatVersion.V4;
+  }
+
+  private CompletableFuture<?> appendSuspension() {
+    long restoreId = store.findUnrecordedRestore().orElseThrow();
+    // The records of all nodes have one token, so the first alone applies.
+    var record = new AccessRecord(restoreId, client.getOptions().getActor(), client.getEventLoop().getTimeMillis(),
+        new AccessChange.SuspendRights(restoreId), 0, Optional.empty());
+    return metadataLog.appendRecord(new CatalogRecord.AccessChanged(record), TIMEOUT);
+  }
+}

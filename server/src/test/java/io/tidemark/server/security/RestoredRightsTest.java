@@ -1,0 +1,121 @@
+package io.tidemark.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.client.AccessAdmin;
+import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.model.Grant;
+import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.Right;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A disk restore of the metadata log loses the revocations since the copy. */
+@Tag("long")
+class RestoredRightsTest {
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+  private static final Grant REVOKED_GRANT = new Grant("former", Right.ADMIN, "*");
+
+  private @TempDir Path directory;
+
+  @Test
+  void honorsNoRestoredRightUntilAdminUserConfirms() throws Exception {
+    try (var cluster = new SecureCluster(directory, NODE_IDS.size(), Map.of())) {
+      cluster.admin.getAdmin().createLog("orders");
+      cluster.admin.getAccess().addGrant(REVOKED_GRANT);
+      cluster.admin.getAccess().addGrant(new Grant("reader", Right.READ, "orders"));
+      AccessAdmin.NewToken token = cluster.admin.getAccess().createToken("admin", Optional.empty());
+
+      for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
+        String backupName = "backup-" + restoreCount;
+        restartNodes(cluster, (data, nodeId) -> copyTree(data, directory.resolve(backupName + "-" + nodeId)));
+        assertThat(cluster.connectUser("reader").getAdmin().listConsumers("orders")).isEmpty();
+        cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
+        cluster.admin.getAccess().revokeToken(token.tokenId());
+
+        restartNodes(cluster, (data, nodeId) -> {
+          Files.move(data, directory.resolve(backupName + "-discarded-" + nodeId));
+          Files.move(directory.resolve(backupName + "-" + nodeId), data);
+        });
+
+        TidemarkClient former = cluster.connectUser("former");
+        TidemarkClient tokenHolder = cluster.connectClient(cluster.createTokenCredentials(token.token()));
+        assertSuspended(() -> former.getAdmin().trimLog("orders"));
+        assertSuspended(former.getAccess()::confirmRights);
+        assertSuspended(tokenHolder.getAccess()::confirmRights);
+        restartNodes(cluster, (_, _) -> {});
+        assertSuspended(() -> cluster.connectUser("reader").getAdmin().listConsumers("orders"));
+
+        cluster.admin.getAccess().confirmRights();
+        assertThat(cluster.connectUser("reader").getAdmin().listConsumers("orders")).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void honorsNoRestoredRightWhileTheMetadataLogIsUnavailable() throws Exception {
+    try (var cluster = new SecureCluster(directory, NODE_IDS.size(), Map.of())) {
+      cluster.admin.getAccess().addGrant(REVOKED_GRANT);
+      Path data = cluster.getConfig(1).dataDirectory();
+      SecureCluster.waitUntil("the stored rights", () -> Files.exists(data.resolve("access")));
+      cluster.stopNode(1);
+      copyTree(data, directory.resolve("backup"));
+      cluster.startNode(1);
+      cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
+      SecureCluster.waitUntil("the revocation on node 1", () -> isDenied(cluster, ErrorCode.ACCESS_DENIED));
+      // With node 2 stopped, a commit shows that node 1 has flushed and recorded it in its witness.
+      cluster.stopNode(2);
+      cluster.admin.getAccess().addGrant(new Grant("reader", Right.READ, "orders"));
+      List.of(1, 3).forEach(cluster::stopNode);
+      Files.move(data, directory.resolve("discarded"));
+      Files.move(directory.resolve("backup"), data);
+
+      cluster.startNode(1);
+
+      SecureCluster.waitUntil("the deletion of the restored rights", () -> !Files.exists(data.resolve("access")));
+      assertThat(isDenied(cluster, ErrorCode.REPLICA_UNAVAILABLE)).isTrue();
+    }
+  }
+
+  private static boolean isDenied(SecureCluster cluster, ErrorCode code) {
+    return cluster.getNode(1).getSecurity().authorize(Identity.ofUser("former"), new Permission.Describe("orders"))
+        .join().filter(failure -> failure.code() == code).isPresent();
+  }
+
+  private interface DirectoryChange {
+    void apply(Path dataDirectory, int nodeId) throws IOException;
+  }
+
+  private static void restartNodes(SecureCluster cluster, DirectoryChange change) throws IOException {
+    NODE_IDS.forEach(cluster::stopNode);
+    for (int nodeId : NODE_IDS) {
+      change.apply(cluster.getConfig(nodeId).dataDirectory(), nodeId);
+      cluster.startNode(nodeId);
+    }
+  }
+
+  private static void copyTree(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+
+  private static void assertSuspended(ThrowingCallable request) {
+    assertThatThrownBy(request).hasMessageContaining("'tidemark access confirm'").isInstanceOfSatisfying(
+        TidemarkException.class, exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.ACCESS_DENIED));
+  }
+}
