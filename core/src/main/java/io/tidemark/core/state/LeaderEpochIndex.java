@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.tidemark.core.consensus.ActivationPayload;
 import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.Checksums;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.LeaderEpoch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -17,6 +18,10 @@ import java.util.TreeMap;
  * Which leadership wrote which records. After a restore, offsets, indexes and terms all repeat, so each leadership has
  * a <em>leader epoch id</em>. Its high 32 bits are the highest time up to its first entry in seconds, and the others
  * a hash of that entry, which includes the nonces of restarted voters.
+ *
+ * <p>
+ * In format 4, a possible restore starts <em>tagged</em> ids: bit 0 is clear, and all leaderships until the next one
+ * repeat its bits 16 to 31. A forgotten id thus shows its history without a clock.
  */
 public final class LeaderEpochIndex {
   /** The id of a record that is older than this history. */
@@ -26,6 +31,7 @@ public final class LeaderEpochIndex {
   /** The limit after a known restore. It is higher because a forgotten id is refused above that restore. */
   private static final int MAX_RESTORED_TERM_COUNT = 4096;
   private static final long MAX_TIME_SECONDS = 0xFFFF_FFFFL;
+  private static final long TAG_MASK = 0xFFFF_0000L;
 
   /** Has {@link #UNKNOWN} at {@link #restoredEndOffset} once the first leaderships after it are forgotten. */
   private final NavigableMap<Long, Long> idsByFirstOffset = new TreeMap<>();
@@ -85,7 +91,29 @@ public final class LeaderEpochIndex {
       return !idsByFirstOffset.tailMap(firstOffset).containsValue(leaderEpochId);
     }
     return !idsByFirstOffset.containsValue(leaderEpochId) && (isAboveRestore(endOffset)
+        || hasForeignTag(endOffset, leaderEpochId)
         || restoresByFirstOffset.values().stream().anyMatch(restore -> excludesId(restore, endOffset, leaderEpochId)));
+  }
+
+  /** Returns whether the id is of none of the histories from the one that wrote the record before the offset on. */
+  private boolean hasForeignTag(long endOffset, long leaderEpochId) {
+    Map.Entry<Long, LeaderEpoch> restore = restoresByFirstOffset.lowerEntry(endOffset);
+    return restore != null && isTagged(restore.getValue().leaderEpochId())
+        && (!isTagged(leaderEpochId) || restoresByFirstOffset.tailMap(restore.getKey()).values().stream()
+            .noneMatch(later -> (later.leaderEpochId() & TAG_MASK) == (leaderEpochId & TAG_MASK)));
+  }
+
+  private static boolean isTagged(long leaderEpochId) {
+    return leaderEpochId != UNKNOWN && (leaderEpochId & 1) == 0;
+  }
+
+  /** Never returns 0. */
+  private long computeLowBits(long hash, boolean startsTag) {
+    long previousId = idsByFirstOffset.isEmpty() ? UNKNOWN : idsByFirstOffset.lastEntry().getValue();
+    if (!startsTag && !isTagged(previousId)) {
+      return hash | 1;
+    }
+    return (startsTag ? hash : previousId) & TAG_MASK | hash & ~TAG_MASK & ~1 | 2;
   }
 
   /**
@@ -118,12 +146,13 @@ public final class LeaderEpochIndex {
    *
    * @param minTimeMillis the highest time of an earlier entry, if that may exceed the time of {@code entry}
    */
-  long applyTermStart(Entry entry, long minTimeMillis) {
+  long applyTermStart(Entry entry, long minTimeMillis, int formatVersion) {
     ByteBuffer hash = ByteBuffer.wrap(Checksums.createSha256().digest(ByteBufUtil.getBytes(entry.frame())));
     long timeSeconds = Math.clamp(Math.max(minTimeMillis, entry.header().timeMillis()) / 1000, 0, MAX_TIME_SECONDS);
-    long leaderEpochId = timeSeconds << Integer.SIZE | Integer.toUnsignedLong(hash.getInt()) | 1;
-    long firstOffset = entry.header().firstOffset();
     ActivationPayload payload = ActivationPayload.decode(entry);
+    long leaderEpochId = timeSeconds << Integer.SIZE | computeLowBits(Integer.toUnsignedLong(hash.getInt()),
+        formatVersion >= FormatVersion.V4 && payload.mayFollowRestore());
+    long firstOffset = entry.header().firstOffset();
     if (payload.followsRestore()) {
       recordRestore(payload.restoredEndOffset().orElse(firstOffset));
     }

@@ -201,7 +201,9 @@ public final class LogState implements StateMachine {
       case CLIENT_COMMAND -> applyClientCommand(entry.header(), CONTROL_CODEC.decode(entry.slicePayload()));
       case LEADER_COMMAND -> {
         long archivedOffset = getArchivedOffset();
+        int previousFormat = retention.getFormatVersion();
         Response result = retention.applyLeaderCommand(entry.header(), entry.slicePayload());
+        preconditions.applyFormatChange(retention, previousFormat);
         if (getArchivedOffset() > archivedOffset) {
           sessions.sampleNumbers(getArchivedOffset());
         }
@@ -215,7 +217,8 @@ public final class LogState implements StateMachine {
         if (followsArchiveRestore) {
           history.recordRestore(entry.header().firstOffset());
         }
-        long leaderEpochId = history.applyTermStart(entry, times == null ? 0 : times.clockSteps().getMaxFromMillis());
+        long leaderEpochId = history.applyTermStart(entry, times == null ? 0 : times.clockSteps().getMaxFromMillis(),
+            retention.getFormatVersion());
         ActivationPayload payload = ActivationPayload.decode(entry);
         retention.applyTermStart(entry.header(), followsArchiveRestore || payload.followsRestore()
             ? Optional.of(new KafkaReadSuspension(payload.restoredEndOffset().orElse(entry.header().firstOffset()),

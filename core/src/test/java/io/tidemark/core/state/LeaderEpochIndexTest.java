@@ -9,6 +9,7 @@ import io.tidemark.core.consensus.ActivationPayload;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.log.EntryType;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.LeaderEpoch;
 import java.util.List;
@@ -24,6 +25,7 @@ class LeaderEpochIndexTest {
   private LeaderEpochIndex history = new LeaderEpochIndex(List.of());
   private long term;
   private long minTimeMillis;
+  private int formatVersion = FormatVersion.V3;
 
   @Test
   void detectsRestoreAfterItsLeadershipsAreForgotten() {
@@ -103,9 +105,31 @@ class LeaderEpochIndexTest {
     assertThat(history.hasDiverged(200, currentId)).isFalse();
   }
 
-  /** A known issue: a restore that looks like a power loss is judged by times, and the clocks have passed this one. */
+  /** The discarded history continues one that began with a power loss, or with the log. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void detectsUnrecordedRestoreAfterClocksCaughtUp(boolean hadPowerLoss) {
+    formatVersion = FormatVersion.V4;
+    long keptId = startTerm(0, hadPowerLoss);
+    minTimeMillis = ((1L << 31) + 10) * 1000;
+    long discardedId = startDiscardedTerm(150);
+    minTimeMillis = 0;
+    startTerm(100, true);
+    long currentId = startTerm(150, false);
+    startTerm(250, true);
+    long laterId = startTerm(260, false);
+    startTerms(300, 300);
+
+    assertThat(history.hasDiverged(200, discardedId)).isTrue();
+    assertThat(history.hasDiverged(100, keptId)).isFalse();
+    assertThat(history.hasDiverged(200, currentId)).isFalse();
+    assertThat(history.hasDiverged(200, laterId)).isFalse();
+    assertThat(history.hasDiverged(270, laterId)).isFalse();
+  }
+
+  /** A known issue: a restore before format 4 is judged by times, and the clocks have passed this one. */
   @Test
-  void expectedToFailDetectsUnrecordedRestoreAfterClocksCaughtUp() {
+  void expectedToFailInFormat3DetectsUnrecordedRestoreAfterClocksCaughtUp() {
     startTerm(0, false);
     minTimeMillis = ((1L << 31) + 10) * 1000;
     long discardedId = startDiscardedTerm(150);
@@ -182,6 +206,6 @@ class LeaderEpochIndexTest {
     // The times cross 2^31 seconds between the second and the third term.
     long timeMillis = ((1L << 31) - 3 + term) * 1000;
     return history.applyTermStart(Entry.seal(new EntryHeader(EntryType.TERM_START, false, term, term, term - 1,
-        firstOffset, 0, 0, timeMillis, frame.writerIndex() - EntryHeader.BYTES), frame), minTimeMillis);
+        firstOffset, 0, 0, timeMillis, frame.writerIndex() - EntryHeader.BYTES), frame), minTimeMillis, formatVersion);
   }
 }
