@@ -41,6 +41,19 @@ class LateBudgetTest extends ControllerScenario {
     assertThat(getBudget(log)).isGreaterThan(budgetBytes);
   }
 
+  /** A known issue: the log cannot know that its disks have room. */
+  @Test
+  void expectedToFailEvictsNobodyWhileTheDisksHaveRoom() {
+    commitCommand(log, new ConsumerCommand.UnregisterConsumer("audit"));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 0, true, "", ""));
+    cluster.getScheduler().schedule(Duration.ofSeconds(30).toNanos(), outage::remove);
+
+    appendBytes(log, (int) budgetBytes);
+
+    long floorOffset = getFloorOffset(log);
+    assertThatThrownBy(() -> assertThat(floorOffset).isZero()).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void refusalNamesTheControllerAndEndsWhenItReturns() {
     assertThatThrownBy(() -> appendBytes(log, (int) budgetBytes)).hasMessageContaining("refuses appends")

@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -155,6 +156,61 @@ class SnapshotSpaceTest extends ControllerScenario {
     assertThatThrownBy(() -> publishSnapshot(log, endOffset, "", MAX_BYTES / 5)).hasMessageContaining("exceeds the");
 
     assertThat(getFloorOffset(sharing)).isZero();
+  }
+
+  @Test
+  @Tag("long")
+  void abandonedUploadEvictsNoConsumerOfAnIdleLog() {
+    assertThat(getFloorOffset(appendBesideAbandonedUpload(0))).isZero();
+  }
+
+  /** A known issue: the upload keeps its space for 30 s. */
+  @Test
+  @Tag("long")
+  void expectedToFailAbandonedUploadEvictsNoConsumerOfAGrowingLog() {
+    long floorOffset = getFloorOffset(appendBesideAbandonedUpload(16));
+
+    assertThatThrownBy(() -> assertThat(floorOffset).isZero()).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  @Tag("long")
+  void growingLogNeedsNoEvictionWithoutTheUpload() {
+    cluster.createLog("payments", POSITION_POLICY);
+    Response.LogLocation log = createPinnedLog();
+
+    appendMebibytes(log, 16);
+
+    assertThat(getFloorOffset(log)).isZero();
+  }
+
+  private Response.LogLocation appendBesideAbandonedUpload(int mebibyteCount) {
+    Response.LogLocation uploading = cluster.createLog("payments", POSITION_POLICY);
+    Response.LogLocation log = createPinnedLog();
+    List<Message> lostChunks = new ArrayList<>();
+    cluster.getNetwork().addRule(
+        frame -> frame.message() instanceof SnapshotRequest.WriteSnapshotChunk && lostChunks.add(frame.message()));
+    var upload = cluster.getClient().uploadSnapshot(uploading, 0, "ledger", new byte[4 << 20]);
+    waitUntil("the upload has its space", () -> !lostChunks.isEmpty() || upload.isDone());
+    assertThat(upload).isNotDone();
+    appendMebibytes(log, mebibyteCount);
+    cluster.runFor(Duration.ofSeconds(60));
+    return log;
+  }
+
+  private Response.LogLocation createPinnedLog() {
+    Response.LogLocation log = cluster.createLog("events", POSITION_POLICY);
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 0, true, "", ""));
+    appendMebibytes(log, 3);
+    cluster.runFor(Duration.ofSeconds(20));
+    return log;
+  }
+
+  private void appendMebibytes(Response.LogLocation log, int mebibyteCount) {
+    for (int index = 0; index < mebibyteCount; index++) {
+      appendBytes(log, 1 << 20);
+      cluster.runFor(Duration.ofMillis(500));
+    }
   }
 
   @ParameterizedTest
