@@ -39,6 +39,8 @@ final class PartitionCommands {
   private static final Set<ErrorCode> ABSENT_CONSUMER_CODES = Set.of(ErrorCode.UNKNOWN_CONSUMER, ErrorCode.UNKNOWN_LOG);
   private static final Map<String, String> ARCHIVE_REMOVAL = Map.of("archive-uri", "");
 
+  private record PartitionStart(Response.LogLocation partition, ConsumerResponse.StartPoint start) {}
+
   private final BlockingClient client;
   private final List<Response.LogLocation> partitions;
   private final Response.LogLocation first;
@@ -121,6 +123,7 @@ final class PartitionCommands {
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     boolean isDeclared = false;
     try {
+      registerEvicted(registration, changed);
       commitEach(List.of(first), registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
       if (changed.isEmpty() && registration.shardCount() == 0) {
         // An earlier registration may have been for partition 0 alone.
@@ -139,13 +142,37 @@ final class PartitionCommands {
         "consumer " + Names.quote(name) + " is already registered on every partition of log " + quoteLogName());
   }
 
+  /**
+   * A position token vouches for the evictions in later partitions only if it names one in partition 0. Those are then
+   * changed first, so that the token stays valid for a repetition.
+   */
+  private void registerEvicted(ConsumerCommand.RegisterConsumer registration, Queue<Response.LogLocation> changed) {
+    PositionToken token = findCheckedToken().orElse(null);
+    if (token == null || registration.fromOffset() >= 0) {
+      return;
+    }
+    List<PartitionStart> evicted =
+        findLaterStarts(registration.name()).stream().filter(found -> isEvicted(found.start())).toList();
+    if (!evicted.isEmpty()
+        && findFirstStart(registration.name(), token).filter(PartitionCommands::isEvicted).isEmpty()) {
+      throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(registration.name())
+          + " is evicted in partition " + Names.quote(evicted.get(0).partition().name()) + ", and the request names no "
+          + "epoch of that eviction; register it there, with the position token of that partition");
+    }
+    commitUnlessChanged(evicted, registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
+  }
+
+  private static boolean isEvicted(ConsumerResponse.StartPoint start) {
+    return start.consumer().filter(consumer -> consumer.state() != ConsumerInfo.State.REGISTERED).isPresent();
+  }
+
   void unregisterConsumer(String name) {
     Command removal = new ConsumerCommand.UnregisterConsumer(name);
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     try {
       // A position token is that of partition 0, and an outdated one must change no partition. While it is current,
       // partition 0 is changed last, so that it stays valid for a repetition.
-      Optional<PositionToken> token = client.token.filter(found -> !found.equals(PositionToken.ANY));
+      Optional<PositionToken> token = findCheckedToken();
       if (token.isEmpty() || others.isEmpty()) {
         commitEach(others, removal, ABSENT_CONSUMER_CODES, changed);
       } else if (!unregisterFromOthers(name, token.get(), changed)) {
@@ -164,29 +191,49 @@ final class PartitionCommands {
     }
   }
 
-  /**
-   * Returns false, and changes nothing, unless {@code token} names the consumer that partition 0 has. Each removal
-   * names the epoch that its partition had before that check, so a delayed one spares a later registration.
-   */
+  /** Returns false, and changes nothing, unless {@code token} names the consumer that partition 0 has. */
   private boolean unregisterFromOthers(String name, PositionToken token, Queue<Response.LogLocation> changed) {
-    Query query = new Query.FindStart(name);
-    List<Map.Entry<Response.LogLocation, ConsumerResponse.StartPoint>> starts =
-        client.await(ConcurrentCalls.callEach(others,
-            partition -> client.async.queryLog(partition, query, client.timeout)
-                .thenApply(response -> Map.entry(partition,
-                    Failures.castResponse(response, ConsumerResponse.StartPoint.class)))));
-    ConsumerResponse.StartPoint start = client.queryLog(first, query, ConsumerResponse.StartPoint.class);
-    long epoch = token.getConsumerEpoch();
-    if (start.consumer().filter(consumer -> epoch == consumer.epoch() || epoch == start.readEpoch()).isEmpty()) {
+    List<PartitionStart> starts = findLaterStarts(name);
+    Optional<ConsumerResponse.StartPoint> firstStart = findFirstStart(name, token);
+    if (firstStart.isEmpty()) {
       return false;
     }
-    client.await(ConcurrentCalls.callEach(starts,
-        entry -> recordChange(entry.getKey(),
-            client.async.commitCommand(entry.getKey(), new ConsumerCommand.UnregisterConsumer(name),
-                Optional.of(new Precondition(0, entry.getValue().readEpoch(), Optional.empty(), false)),
-                client.timeout),
-            ABSENT_CONSUMER_CODES, changed)));
+    for (PartitionStart found : starts) {
+      if (found.start().rewindEndOffset() > 0 && !isEvicted(found.start())) {
+        throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(name) + " was rewound or "
+            + "registered again in partition " + Names.quote(found.partition().name()) + ", which a position token of "
+            + "partition 0 does not cover; first unregister it there, with the token of that partition");
+      }
+    }
+    commitUnlessChanged(starts, new ConsumerCommand.UnregisterConsumer(name), ABSENT_CONSUMER_CODES, changed);
     return true;
+  }
+
+  private Optional<PositionToken> findCheckedToken() {
+    return client.token.filter(token -> !token.equals(PositionToken.ANY));
+  }
+
+  private List<PartitionStart> findLaterStarts(String name) {
+    return client.await(ConcurrentCalls.callEach(others,
+        partition -> client.async.queryLog(partition, new Query.FindStart(name), client.timeout)
+            .thenApply(response -> new PartitionStart(partition,
+                Failures.castResponse(response, ConsumerResponse.StartPoint.class)))));
+  }
+
+  /** Returns empty unless {@code token} names the consumer that partition 0 has. */
+  private Optional<ConsumerResponse.StartPoint> findFirstStart(String name, PositionToken token) {
+    long epoch = token.getConsumerEpoch();
+    return Optional.of(client.queryLog(first, new Query.FindStart(name), ConsumerResponse.StartPoint.class)).filter(
+        start -> start.consumer().filter(found -> epoch == found.epoch() || epoch == start.readEpoch()).isPresent());
+  }
+
+  /** Each command names the epoch of its start, so that a delayed one spares a later state of the consumer. */
+  private void commitUnlessChanged(List<PartitionStart> starts, Command command, Set<ErrorCode> unchangedCodes,
+      Queue<Response.LogLocation> changed) {
+    client.await(ConcurrentCalls.callEach(starts,
+        found -> recordChange(found.partition(), client.async.commitCommand(found.partition(), command,
+            Optional.of(Precondition.ofConsumerEpoch(found.start().readEpoch())), client.timeout), unchangedCodes,
+            changed)));
   }
 
   /**
@@ -302,8 +349,13 @@ final class PartitionCommands {
   }
 
   private CompletableFuture<Response> commitCommand(Response.LogLocation partition, Command command) {
-    return client.async.commitCommand(partition, command,
-        client.token.filter(unused -> partition.equals(first)).map(PositionToken::getPrecondition), client.timeout);
+    Optional<Precondition> precondition = client.token.map(PositionToken::getPrecondition);
+    if (!partition.equals(first)) {
+      // A token names no epoch of a later partition, which therefore refuses to skip the records of an eviction.
+      precondition = precondition.filter(unused -> command instanceof ConsumerCommand.RegisterConsumer)
+          .map(found -> found.isForced() ? found : Precondition.ofConsumerEpoch(0));
+    }
+    return client.async.commitCommand(partition, command, precondition, client.timeout);
   }
 
   private TidemarkException createIncompleteException(TidemarkException cause) {

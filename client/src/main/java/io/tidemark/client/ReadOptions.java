@@ -4,6 +4,7 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -148,10 +149,23 @@ public final class ReadOptions {
     // A restored log has the leader epoch ids of its restored records, so it verifies the token like one of its own.
     if (token != null && !token.matchesLog(location.logId())
         && client.queryVersion(location).formerLogIds().stream().noneMatch(token::matchesLog)) {
+      refuseOtherPartition(client, location, token);
       throw TidemarkException.of(ErrorCode.HISTORY_DIVERGED, "log " + Names.quote(location.name()) + " is not the one"
           + " that was read: it was created again. Discard what was built from its records, and read it again");
     }
     return token == null ? spec : spec.withLeaderEpochId(token.getLeaderEpochId());
+  }
+
+  private static void refuseOtherPartition(BlockingClient client, Response.LogLocation location, PositionToken token) {
+    if (Partitions.findIndex(location.name()).isEmpty()) {
+      return;
+    }
+    for (Response.LogLocation partition : client.resolvePartitions(Partitions.getLogName(location.name()))) {
+      if (token.matchesLog(partition.logId())) {
+        throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "the position token is that of partition "
+            + Names.quote(partition.name()) + "; read each partition with its own token");
+      }
+    }
   }
 
   LogReader openReader(BlockingClient client, Response.LogLocation location, @Nullable ReadMemory memory,

@@ -23,6 +23,7 @@ import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
 import java.nio.charset.StandardCharsets;
@@ -31,11 +32,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client's operations over all partitions of a log. */
 @ExtendWith(TestCluster.Resolver.class)
@@ -180,6 +184,55 @@ class PartitionedClientTest {
         "billing");
 
     assertThat(List.of("removed:0", "removed:1")).allMatch(name -> cluster.admin.listConsumers(name).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void removalWithATokenOfPartitionZeroSparesARewindOfAnother(int shardCount) {
+    String name = "rewound-" + shardCount;
+    cluster.admin.createPartitionedLog(name, 2, SETTINGS);
+    cluster.appendValues(name + ":1", List.of("payment"));
+    cluster.admin.registerConsumer(name, ConsumerRegistration.fromEnd("billing").withShardCount(shardCount));
+    TidemarkAdmin conditional = cluster.client.getAdmin(cluster.admin.getPositionToken(name, "billing"));
+    cluster.admin.rewindConsumer(name + ":1", "billing", 0);
+
+    assertThatThrownBy(() -> conditional.unregisterConsumer(name, "billing")).hasMessageContaining("was rewound");
+    assertThat(List.of(name + ":0", name + ":1")).noneMatch(found -> cluster.admin.listConsumers(found).isEmpty());
+
+    cluster.client.getAdmin(cluster.admin.getPositionToken(name + ":1", "billing")).unregisterConsumer(name + ":1",
+        "billing");
+    conditional.unregisterConsumer(name, "billing");
+    assertThat(cluster.admin.listConsumers(name + ":0")).isEmpty();
+  }
+
+  @Test
+  void registrationUndoesEvictionsOnlyWithATokenThatNamesOne() {
+    ConsumerRegistration registration = ConsumerRegistration.fromEnd("indexer");
+    cluster.admin.createPartitionedLog("evicted", 2, SETTINGS);
+    cluster.admin.registerConsumer("evicted", registration);
+    List<PositionToken> earlierTokens =
+        List.of(PositionToken.of(OptionalLong.empty(), 0), cluster.admin.getPositionToken("evicted", "indexer"));
+    cluster.admin.evictConsumer("evicted:1", "indexer", "test");
+
+    assertThat(earlierTokens).allSatisfy(
+        token -> assertThatThrownBy(() -> cluster.client.getAdmin(token).registerConsumer("evicted", registration))
+            .hasMessageStartingWith("consumer 'indexer' is evicted"));
+    assertThat(cluster.admin.listConsumers("evicted:1").get(0).state()).isEqualTo(ConsumerInfo.State.EVICTED);
+
+    cluster.admin.evictConsumer("evicted:0", "indexer", "test");
+    cluster.client.getAdmin(cluster.admin.getPositionToken("evicted", "indexer")).registerConsumer("evicted",
+        registration);
+    assertThat(List.of("evicted:0", "evicted:1"))
+        .allMatch(name -> cluster.admin.listConsumers(name).get(0).state() == ConsumerInfo.State.REGISTERED);
+  }
+
+  @Test
+  void readNamesThePartitionOfAMisplacedToken() {
+    cluster.admin.createPartitionedLog("misplaced", 2, SETTINGS);
+    ReadOptions options = ReadOptions.fromFloor().positionToken(cluster.admin.getPositionToken("misplaced"));
+
+    assertThatThrownBy(() -> cluster.client.openPartitionedReader("misplaced", options))
+        .hasMessageContaining("token is that of partition 'misplaced:0'");
   }
 
   @Test

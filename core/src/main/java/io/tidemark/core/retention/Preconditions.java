@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -38,7 +40,7 @@ public final class Preconditions {
     public static final Image EMPTY = new Image(0, Map.of(), false, Map.of());
   }
 
-  private final Map<String, Long> rewindEndOffsets;
+  private final SortedMap<String, Long> rewindEndOffsets;
   private final Map<String, Long> registrationEndOffsets;
   private long settingsEpoch;
   private boolean mayHaveForgottenNames;
@@ -59,9 +61,13 @@ public final class Preconditions {
     return settingsEpoch;
   }
 
-  /** Returns the consumer's entry of {@link Image#rewindEndOffsets}, or 0. */
+  /** Returns the highest entry of {@link Image#rewindEndOffsets} for the consumer or its shards, or 0. */
   public long getRewindEndOffset(String consumerName) {
-    return rewindEndOffsets.getOrDefault(consumerName, 0L);
+    return rewindEndOffsets.tailMap(consumerName).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().startsWith(consumerName))
+        .filter(entry -> entry.getKey().equals(consumerName)
+            || ShardNames.getConsumerName(entry.getKey()).equals(consumerName))
+        .mapToLong(Map.Entry::getValue).max().orElse(0);
   }
 
   /** Follows each leader command, which may have raised the format from {@code previousFormat}. */
@@ -194,6 +200,8 @@ public final class Preconditions {
                   + ", and give the position token of that read"));
       case ConsumerCommand.EvictConsumer _ -> checkEpoch(data, consumer, request);
       case ConsumerCommand.UnregisterConsumer _ -> checkEpoch(data, consumer, request);
+      case ConsumerCommand.OpenConsumer _ when data.formatVersion >= FormatVersion.V4 ->
+          checkEpoch(data, consumer, request);
       // The floor and the end move while a request is delayed.
       case ConsumerCommand.RegisterConsumer register when register.fromOffset() < 0 && !consumer.isRegistered() ->
           checkEpoch(data, consumer, request);

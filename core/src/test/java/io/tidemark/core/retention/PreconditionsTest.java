@@ -48,6 +48,19 @@ class PreconditionsTest {
     assertThat(moveCheckpoint(101, 0)).isEqualTo(Response.DONE);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V3, FormatVersion.V4})
+  void delayedOpeningSparesTheSuccessorInFormat4(int formatVersion) {
+    startLog(formatVersion);
+    Command opening = new ConsumerCommand.OpenConsumer("audit");
+    long epoch = ((ConsumerResponse.ConsumerResult) applyCommand(opening)).consumer().epoch();
+    Optional<Precondition> precondition = Optional.of(Precondition.ofConsumerEpoch(epoch));
+    assertThat(applyCommand(opening, precondition)).isInstanceOf(ConsumerResponse.ConsumerResult.class);
+
+    assertThat(applyCommand(opening, precondition))
+        .isInstanceOf(formatVersion == FormatVersion.V4 ? Failure.class : ConsumerResponse.ConsumerResult.class);
+  }
+
   @Test
   void newRegistrationOfANameCountsAsARewind() {
     startLog(FormatVersion.V3);
