@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.model.Precondition;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -109,8 +110,12 @@ final class BlockingClient {
   }
 
   <T extends Response> T commitCommand(Response.LogLocation location, Command command, Class<T> type) {
-    return Failures.castResponse(
-        await(async.commitCommand(location, command, token.map(PositionToken::getPrecondition), timeout)), type);
+    return commitCommand(location, command, token.map(PositionToken::getPrecondition), type);
+  }
+
+  <T extends Response> T commitCommand(Response.LogLocation location, Command command,
+      Optional<Precondition> precondition, Class<T> type) {
+    return Failures.castResponse(await(async.commitCommand(location, command, precondition, timeout)), type);
   }
 
   <T extends Response> T commitCommand(String logName, Command command, Class<T> type) {

@@ -9,8 +9,10 @@ import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
+import io.tidemark.protocol.model.Precondition;
 import io.tidemark.protocol.model.RecordFilter;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +28,12 @@ final class ProjectionConsumer {
   private @Nullable RecordFilter filter;
   /** A protected consumer is registered again only if it was evicted before the run: by a decision up to this one. */
   private long maxDecisionId;
+  /** Tells whether the instance has the lease of this shard; null for a consumer without shards. */
+  private final @Nullable BooleanSupplier isLeased;
 
   ProjectionConsumer(TidemarkClient client, ProjectionOptions options, @Nullable RecordFilter filter,
-      long maxDecisionId) {
+      long maxDecisionId, @Nullable BooleanSupplier isLeased) {
+    this.isLeased = isLeased;
     this.filter = filter;
     this.maxDecisionId = maxDecisionId;
     this.options = options;
@@ -40,13 +45,17 @@ final class ProjectionConsumer {
     Response.LogLocation location = calls.resolveLog(options.logName());
     String name = options.consumerName();
     while (true) {
-      ConsumerInfo consumer = findHeldConsumer(location).orElseGet(() -> takeOver(location, checkpointOffset));
+      Optional<ConsumerInfo> held = findHeldConsumer(location);
+      ConsumerInfo consumer = held.orElseGet(() -> takeOver(location, checkpointOffset));
       if (consumer.checkpointOffset() == checkpointOffset) {
         return consumer;
       }
       if (consumer.checkpointOffset() > checkpointOffset) {
         epoch = 0;
-        calls.commitCommand(location, new ConsumerCommand.RewindConsumer(name, checkpointOffset), Response.class);
+        // A delayed rewind would hit the shard's next holder. Another takeover lowers the checkpoint too.
+        if (isLeased == null || held.isEmpty()) {
+          calls.commitCommand(location, new ConsumerCommand.RewindConsumer(name, checkpointOffset), Response.class);
+        }
       } else {
         calls.commitCommand(location, new ConsumerCommand.Checkpoint(name, epoch, checkpointOffset), Response.class);
       }
@@ -56,8 +65,7 @@ final class ProjectionConsumer {
   /** Commits that the projection, with {@code history}, continues in the log as it is now. It moves no checkpoint. */
   void confirmHistory(String history) {
     Response.LogLocation location = calls.resolveLog(options.logName());
-    ConsumerResponse.StartPoint start =
-        calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class);
+    ConsumerResponse.StartPoint start = findStart(location);
     if (start.restoredEndOffset().isPresent()) {
       long offset = start.consumer().map(ConsumerInfo::checkpointOffset).orElseThrow();
       calls.commitCommand(location,
@@ -67,14 +75,34 @@ final class ProjectionConsumer {
     }
   }
 
+  /** Fails with the code CONSUMER_FENCED if the shard may have another holder, as after a pause of the process. */
+  void requireLease() {
+    if (isLeased != null && !isLeased.getAsBoolean()) {
+      throw TidemarkException.of(ErrorCode.CONSUMER_FENCED,
+          "the lease of shard " + Names.quote(options.consumerName()) + " has ended");
+    }
+  }
+
+  /** Returns an epoch of the shard from within its lease, so that a delayed opening spares its next holder. */
+  private Optional<Precondition> createOpeningPrecondition(Response.LogLocation location) {
+    if (isLeased == null) {
+      return Optional.empty();
+    }
+    long leasedEpoch = findStart(location).consumer().map(ConsumerInfo::epoch).orElse(0L);
+    requireLease();
+    return Optional.of(Precondition.ofConsumerEpoch(leasedEpoch));
+  }
+
+  private ConsumerResponse.StartPoint findStart(Response.LogLocation location) {
+    return calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class);
+  }
+
   /** Returns the consumer if this run holds it. A protected one stays evicted, so that its next use reports that. */
   private Optional<ConsumerInfo> findHeldConsumer(Response.LogLocation location) {
     if (epoch == 0) {
       return Optional.empty();
     }
-    Optional<ConsumerInfo> consumer =
-        calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class)
-            .consumer();
+    Optional<ConsumerInfo> consumer = findStart(location).consumer();
     if (consumer.isPresent() && consumer.get().epoch() != epoch) {
       throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(options.consumerName())
           + " has epoch " + consumer.get().epoch() + ", not " + epoch
@@ -123,13 +151,13 @@ final class ProjectionConsumer {
   }
 
   private ConsumerInfo takeOver(Response.LogLocation location, long checkpointOffset) {
-    ConsumerResponse.StartPoint start =
-        calls.queryLog(location, new Query.FindStart(options.consumerName()), ConsumerResponse.StartPoint.class);
+    ConsumerResponse.StartPoint start = findStart(location);
     RecordFilter readFilter = requireFilter(location, start);
     // Without a registration, the opening reports the eviction.
     if (epoch != 0 || options.evictable() || start.consumer()
         .map(found -> found.state() == ConsumerInfo.State.EVICTED && found.evictionDecisionId() <= maxDecisionId)
         .orElse(true)) {
+      requireLease();
       registerConsumer(location, checkpointOffset);
     }
     epoch = 0;
@@ -137,7 +165,9 @@ final class ProjectionConsumer {
         Optional.of(new ConsumerCommand.ConsumerOptions(options.evictable(), options.snapshotKind(), options.owner(),
             Optional.of(checkpointOffset))),
         readFilter);
-    ConsumerInfo consumer = calls.commitCommand(location, open, ConsumerResponse.ConsumerResult.class).consumer();
+    ConsumerInfo consumer =
+        calls.commitCommand(location, open, createOpeningPrecondition(location), ConsumerResponse.ConsumerResult.class)
+            .consumer();
     if (consumer.evictable() != options.evictable() || !consumer.snapshotKind().equals(options.snapshotKind())) {
       throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, "consumer " + Names.quote(consumer.name())
           + " is registered with evictable=" + consumer.evictable() + " and snapshot kind "

@@ -53,7 +53,7 @@ final class ProjectionState {
   private record OpenedConsumer(Response.LogLocation location, ConsumerInfo info, CheckpointWriter checkpoints) {}
 
   ProjectionState(TidemarkClient client, ProjectionOptions options, Projection projection) {
-    this(client, options, projection, new ProjectionConsumer(client, options, null, Long.MAX_VALUE));
+    this(client, options, projection, new ProjectionConsumer(client, options, null, Long.MAX_VALUE, null));
   }
 
   ProjectionState(TidemarkClient client, ProjectionOptions options, Projection projection,
@@ -87,7 +87,7 @@ final class ProjectionState {
       throw new IllegalStateException("the projection failed at offset " + nextOffset + ", so its state is unknown; "
           + "reset it to its durable offset, and create a new runner");
     }
-    registration = new ProjectionConsumer(client, options, null, Long.MAX_VALUE);
+    registration = new ProjectionConsumer(client, options, null, Long.MAX_VALUE, null);
   }
 
   /** Returns whether {@code exception} is that of an outage, which a runner waits through. */
@@ -128,6 +128,7 @@ final class ProjectionState {
           snapshot.get().snapshotId(), snapshotOffset);
       String snapshotHistory = history.findHistory(snapshotOffset);
       snapshots.restore(snapshot.get(), () -> {
+        registration.requireLease();
         applying = true;
         history.setHistory(snapshotHistory);
       });

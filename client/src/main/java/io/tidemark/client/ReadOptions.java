@@ -1,6 +1,5 @@
 package io.tidemark.client;
 
-import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
@@ -203,9 +202,8 @@ public final class ReadOptions {
     RecordFilter shardFilter = !ShardNames.isShard(name) ? RecordFilter.ALL
         : requireConsumer(client.queryLog(location, new Query.FindStart(name), ConsumerResponse.StartPoint.class),
             location, name).filter();
-    Response response = client.await(client.async.commitCommand(location,
-        new ConsumerCommand.OpenConsumer(name, Optional.empty(), shardFilter), precondition, client.timeout));
-    return Failures.castResponse(response, ConsumerResponse.ConsumerResult.class).consumer();
+    return client.commitCommand(location, new ConsumerCommand.OpenConsumer(name, Optional.empty(), shardFilter),
+        precondition, ConsumerResponse.ConsumerResult.class).consumer();
   }
 
   /** The checkpoint of a sharded consumer ignores its evicted shards, whose records a read of all keys needs too. */

@@ -137,7 +137,8 @@ final class ShardedProjectionRun implements AutoCloseable {
         shardFilter.qualifySnapshotKind(options.snapshotKind()), options.evictable(), options.owner(),
         options.snapshotInterval());
     return new ProjectionState(client, shardOptions, createProjection.apply(index),
-        new ProjectionConsumer(client, shardOptions, shardFilter, maxDecisionId));
+        new ProjectionConsumer(client, shardOptions, shardFilter, maxDecisionId,
+            () -> membership.isAssigned(leaseId, index)));
   }
 
   /** Subscribes from the lowest position of the shards. Each skips the records below its own. */
