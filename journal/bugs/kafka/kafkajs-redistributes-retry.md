@@ -2,13 +2,13 @@
 
 **Found by** independent model-run tests of the Kafka clients.
 
-**How it showed.** After a transfer of a partition's leadership, a stalled link, or the loss of a broker during slow flushes, records were in two partitions, and later sends failed with error 87.
+**How it showed.** After a transfer of a partition's leadership, a stalled link, a pause of the client, a cut before the retry, or the loss of a broker during slow flushes, records were in two partitions, and later sends failed with error 87.
 
 **Cause.** If one partition of a request fails, kafkajs resets the sequences of all, and runs its round-robin partitioner again for the retry.
 
 **Fix.** `ClaimedTopic` takes a claim on the producer from every partition's leader, which from then on refuses the batches of earlier claims. It then confirms each claim behind
 the admitted batches, and compares the request with the producer's last batch there. A conflict gets a retriable error until the client shows a later sequence in that partition, or returns to
-that assignment. The next Metadata response names a leader only for the partition in doubt, so that this takes one retry instead of a rotation.
+that assignment. The next Metadata response names a leader only for the partition in doubt, so that this takes one retry instead of a rotation. A last batch that was cut is compared by its hash, and is otherwise in doubt unless another send has followed it.
 
 An equal value on the same connection is a new send if kafkajs has dated it less than 1 s after the previous one, which no timeout does. Otherwise it is checked, since nothing tells a
 server that its response arrived in time. A request that is older than the producer's stored records may have been abandoned, and waits until its client asks for Metadata.
@@ -23,7 +23,5 @@ server that its response arrived in time. A request that is older than the produ
 **Cost.** Each batch of such a client for a partitioned log is decoded and hashed once more. A check takes three requests per partition, and needs every partition's majority. After a probe, kafkajs sends
 all records without a key to one partition until its next Metadata request, at most five minutes later. An equal value for another fixed partition takes two retries. The retry of a partly stored send can take one
 attempt per partition. It needs format 4.
-
-**Not covered.** The comparison needs the producer's last batch, so it misses one that was cut before the retry.
 
 **Test.** `ChangedRetryTest`, `ProducerClaimsTest`, and the scripts `kafkajs-delayed-request-stores-twice` and `kafkajs-equal-records-stall`.

@@ -139,6 +139,21 @@ class ChangedRetryTest {
   }
 
   @Test
+  void refusesARetryWhoseFirstAttemptWasCut() throws IOException {
+    String topic = createTopic("trimmed");
+    assertThat(sendRecordAt(10_000, topic, 1, 0, "a")).isEqualTo(Errors.NONE);
+    cluster.trimLog(topic + ":1", 1);
+    reconnect();
+
+    assertThat(sendRecordAt(20_000, topic, 2, 0, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    var regrouped = createRequest(topic, 1, Requests.createBatchAt(20_100, producerId, 0, 0, "a", "b"));
+    assertThat(getPartition(client.<ProduceResponseData>call(regrouped)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(sendRecordAt(20_300, topic, 1, 0, "a")).isEqualTo(Errors.NONE);
+    assertThat(listEndOffsets(topic)).containsExactly(0L, 1L, 0L);
+  }
+
+  @Test
   void probesOnlyTheLatestOfManyEqualRecords() throws IOException {
     String topic = createTopic("probed");
     for (int index = 0; index < 3; index++) {

@@ -161,7 +161,7 @@ public final class ProducerTable {
     StoredBatch last = producer.window().getLast();
     return new ProducerWindow(producer.epoch(), producer.window().stream().map(StoredBatch::baseOffset).toList(),
         last.baseOffset() + last.recordCount(), (last.sequence() + last.recordCount()) & Integer.MAX_VALUE,
-        producer.maxTimestamp());
+        producer.maxTimestamp(), last.contentHash());
   }
 
   void closeSession(long sessionId) {

@@ -10,11 +10,13 @@ import java.util.List;
  * @param endOffset the offset after the last batch
  * @param nextSequence the sequence after the last batch
  * @param maxTimestamp the highest timestamp of all the producer's records, or 0 if that is unknown
+ * @param lastContentHash the content hash of the last batch
  */
-public record ProducerWindow(int epoch, List<Long> baseOffsets, long endOffset, int nextSequence, long maxTimestamp) {
-  public static final ProducerWindow EMPTY = new ProducerWindow(0, List.of(), 0, 0, 0);
+public record ProducerWindow(int epoch, List<Long> baseOffsets, long endOffset, int nextSequence, long maxTimestamp,
+    long lastContentHash) {
+  public static final ProducerWindow EMPTY = new ProducerWindow(0, List.of(), 0, 0, 0, 0);
 
   public SessionResponse.ProducerDescribed toResponse() {
-    return new SessionResponse.ProducerDescribed(epoch, baseOffsets, nextSequence);
+    return new SessionResponse.ProducerDescribed(epoch, baseOffsets, nextSequence, maxTimestamp, lastContentHash);
   }
 }

@@ -29,6 +29,9 @@ record BatchSummary(int sequence, long timestamp, int recordCount, int keylessCo
     }
   }
 
+  /** Stands for a batch that was cut, and so may have had any of the request's records. */
+  static final BatchSummary UNKNOWN = new BatchSummary(0, 0, 0, 0, 0, 0, 0, 0);
+
   /** Throws as {@link StoredRecords#visitDigests} does. */
   static BatchSummary summarizeBatch(ByteBuf batch) {
     var totals = new Accumulator();
@@ -38,8 +41,18 @@ record BatchSummary(int sequence, long timestamp, int recordCount, int keylessCo
         totals.orderedHash, totals.hashSum, totals.firstHash, totals.lastHash);
   }
 
+  boolean isUnknown() {
+    return recordCount == 0;
+  }
+
   int getNextSequence() {
     return (sequence + recordCount) & Integer.MAX_VALUE;
+  }
+
+  /** Returns the summary of these records in a batch that ends before {@code nextSequence}. */
+  BatchSummary withPosition(int nextSequence, long newTimestamp) {
+    return new BatchSummary((nextSequence - recordCount) & Integer.MAX_VALUE, newTimestamp, recordCount, keylessCount,
+        orderedHash, hashSum, firstHash, lastHash);
   }
 
   /** Ignores the timestamp, which kafkajs changes for a retry. */

@@ -12,6 +12,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.record.ProducerBatch;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -79,9 +81,9 @@ final class ClaimedTopic {
     Map<Integer, BatchSummary> sent =
         summaries.stream().collect(Collectors.toMap(Partition::index, Partition::value, (first, _) -> first));
     claimIdsByLogId.clear();
-    CompletableFuture<Response> read =
-        Futures.chainResponse(callPartitions(partitionCount, (_, log) -> claimLog(log)), Response.class,
-            _ -> callPartitions(partitionCount, (index, log) -> readLastBatch(index, log, lastBatches)));
+    CompletableFuture<Response> read = indexByContentHash(batches, sent).thenCompose(sentByHash -> Futures
+        .chainResponse(callPartitions(partitionCount, (_, log) -> claimLog(log)), Response.class,
+            _ -> callPartitions(partitionCount, (index, log) -> readLastBatch(index, log, sentByHash, lastBatches))));
     return Futures.chainResponse(read, Response.class, _ -> findRepeatedBatches(batches, lastBatches)
         .thenApplyAsync(repeated -> finishCheck(sent, lastBatches, repeated), caller.getChannel()));
   }
@@ -90,6 +92,14 @@ final class ClaimedTopic {
   static Response ignorePermanentFailure(Response response) {
     return KafkaError.fromResponse(response, KafkaError.REQUEST_TIMED_OUT,
         KafkaError.NONE) == KafkaError.REQUEST_TIMED_OUT ? response : Response.DONE;
+  }
+
+  private CompletableFuture<Map<Long, BatchSummary>> indexByContentHash(List<Partition<ByteBuf>> batches,
+      Map<Integer, BatchSummary> sent) {
+    return Futures.mapPartitions(batches, batch -> caller.decodeBatch(batch.value(), ProducerBatch::parseBatch))
+        .thenApply(parsed -> parsed.stream().filter(batch -> batch.value().isPresent())
+            .collect(Collectors.toMap(batch -> batch.value().orElseThrow().contentHash(),
+                batch -> Objects.requireNonNull(sent.get(batch.index())), (first, _) -> first)));
   }
 
   private CompletableFuture<Response> callPartitions(int partitionCount,
@@ -109,7 +119,9 @@ final class ClaimedTopic {
     });
   }
 
-  private CompletableFuture<Response> readLastBatch(int index, Response.LogLocation log, Set<LastBatch> lastBatches) {
+  /** A batch that was cut has a known content only if the request has the same one, in any partition. */
+  private CompletableFuture<Response> readLastBatch(int index, Response.LogLocation log,
+      Map<Long, BatchSummary> sentByHash, Set<LastBatch> lastBatches) {
     CompletableFuture<Response> confirmation =
         caller.claimProducer(log, producerId, claimIdsByLogId.getOrDefault(log.logId(), -1L))
             .thenApply(response -> response instanceof SessionResponse.ProducerClaimed
@@ -122,10 +134,20 @@ final class ClaimedTopic {
             : BatchScan.scanLog(caller, log.logId(), producer.baseOffsets().getLast(), 0, (batch, _, _) -> {
               lastBatches.add(new LastBatch(index, log.logId(), BatchSummary.summarizeBatch(batch)));
               return false;
+            }).thenApply(response -> {
+              if (response instanceof Failure) {
+                lastBatches.add(new LastBatch(index, log.logId(),
+                    sentByHash.getOrDefault(producer.lastContentHash(), BatchSummary.UNKNOWN)
+                        .withPosition(producer.nextSequence(), producer.maxTimestamp())));
+              }
+              return response;
             }));
   }
 
-  /** Completes with those of {@code lastBatches} whose first and last record are in {@code batches}. */
+  /**
+   * Completes with those of {@code lastBatches} whose first and last record are in {@code batches}, and with the
+   * unknown ones that no batch of another send follows.
+   */
   private CompletableFuture<List<LastBatch>> findRepeatedBatches(List<Partition<ByteBuf>> batches,
       Set<LastBatch> lastBatches) {
     Set<Long> missingHashes = ConcurrentHashMap.newKeySet();
@@ -133,8 +155,15 @@ final class ClaimedTopic {
     return Futures.mapAll(batches, batch -> caller.decodeBatch(batch.value(), bytes -> {
       StoredRecords.visitDigests(bytes, digest -> missingHashes.remove(digest.hash()));
       return bytes;
-    })).thenApply(_ -> lastBatches.stream().filter(last -> !missingHashes.contains(last.summary().firstHash())
-        && !missingHashes.contains(last.summary().lastHash())).toList());
+    })).thenApply(_ -> {
+      Predicate<BatchSummary> isOtherSend = summary -> !summary.isUnknown()
+          && (missingHashes.contains(summary.firstHash()) || missingHashes.contains(summary.lastHash()));
+      long otherTimestamp = lastBatches.stream().map(LastBatch::summary).filter(isOtherSend)
+          .mapToLong(BatchSummary::timestamp).max().orElse(Long.MIN_VALUE);
+      return lastBatches.stream().filter(last -> last.summary().isUnknown()
+          ? last.summary().timestamp() >= otherTimestamp
+          : !isOtherSend.test(last.summary())).toList();
+    });
   }
 
   private Response finishCheck(Map<Integer, BatchSummary> sent, Set<LastBatch> lastBatches, List<LastBatch> repeated) {
@@ -160,15 +189,20 @@ final class ClaimedTopic {
     }
     refusedBatches = sent;
     LastBatch latest = conflicts.stream().max(Comparator.comparingLong(last -> last.summary().timestamp())).get();
-    int recordCount = sent.values().stream().mapToInt(BatchSummary::recordCount).sum();
-    // A probe would hide the partitions of records with a key, and those of a first assignment with several batches.
-    if (latest.summary().recordCount() == recordCount && (isProvenRetry || unchangedAttemptCount == 1)
-        || !isProvenRetry && unchangedAttemptCount == 1
-            && sent.values().stream().mapToInt(BatchSummary::keylessCount).sum() == recordCount) {
+    if (shouldProbe(latest.summary(), sent)) {
       caller.getPartitionProbes().addProbe(name, latest.index());
     }
     return Failure.of(ErrorCode.SEQUENCE_GAP, "partition " + latest.index() + " of log '" + name
         + "' may have stored records of this request already; retry it with that assignment");
+  }
+
+  /** A probe hides the partitions of records with a key, and those of a first assignment with several batches. */
+  private boolean shouldProbe(BatchSummary conflict, Map<Integer, BatchSummary> sent) {
+    int recordCount = sent.values().stream().mapToInt(BatchSummary::recordCount).sum();
+    boolean isKeyless = sent.values().stream().mapToInt(BatchSummary::keylessCount).sum() == recordCount;
+    boolean isWholeSend = conflict.recordCount() == recordCount;
+    return isProvenRetry ? isWholeSend || isKeyless && conflict.isUnknown() && sent.size() > 1
+        : unchangedAttemptCount == 1 && (isWholeSend || isKeyless);
   }
 
   /**

@@ -60,9 +60,11 @@ public sealed interface SessionResponse extends Response {
    * The last stored batches of a Kafka producer.
    *
    * @param baseOffsets in increasing order; empty if the log does not know the producer
+   * @param lastContentHash identifies the last batch even after it was cut
    */
   @WireTag(149)
-  record ProducerDescribed(int epoch, List<Long> baseOffsets, int nextSequence) implements SessionResponse {}
+  record ProducerDescribed(int epoch, List<Long> baseOffsets, int nextSequence, long maxTimestamp,
+      long lastContentHash) implements SessionResponse {}
 
   /** A {@code claimId} of 0 says that the claim to confirm was replaced. */
   @WireTag(172)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.server.catalog.Catalog;
+import io.tidemark.server.catalog.CatalogRecord;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,17 @@ class CatalogDeletionTest {
   @Test
   void absenceFromALaterImageProvesNoDeletion() {
     assertThat(restoreEmptyImage(FormatVersion.V1).isDeleted(20)).isFalse();
+  }
+
+  /** Each name keeps its end offset, so that a log of that name never reuses one. */
+  @Test
+  void expectedToFailBoundsTheNamesOfDeletedLogs() {
+    Catalog catalog = restoreEmptyImage(FormatVersion.V4);
+    for (int index = 0; index < 100_000; index++) {
+      catalog.applyRecord(new CatalogRecord.OffsetsReserved("deleted-" + index, 1));
+    }
+
+    assertThat(catalog.getEntryCount()).isEqualTo(100_000);
   }
 
   private static Catalog restoreEmptyImage(int formatVersion) {
