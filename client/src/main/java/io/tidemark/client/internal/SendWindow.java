@@ -15,7 +15,7 @@ final class SendWindow {
    * journal/measurements/92-second-speed-pass.md.
    */
   private static final long PIPELINE_STEP_BYTES = 1 << 10;
-  /** Further batches would only wait in the memory of the leader. */
+  /** Further batches would only wait in the memory of the leader, or give larger batches a larger share of the log. */
   private static final long MAX_BYTES = 4 << 20;
   private static final int ACKNOWLEDGEMENTS_PER_BATCH = 16;
 
@@ -38,7 +38,7 @@ final class SendWindow {
 
   boolean isFull() {
     return batchCount >= getMaxBatchCount()
-        || sizeBytes >= MAX_BYTES && batchCount >= Limits.FORMAT_2_SESSION_WINDOW_BATCHES;
+        || sizeBytes >= MAX_BYTES && batchCount >= Limits.MIN_SESSION_WINDOW_BATCHES;
   }
 
   /**

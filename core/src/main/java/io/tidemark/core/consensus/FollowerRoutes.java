@@ -1,6 +1,7 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.protocol.message.ConsensusMessage;
+import io.tidemark.protocol.model.LogPosition;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -29,6 +30,7 @@ final class FollowerRoutes {
   private long receivedIndex;
   /** The last entry that may be in transit without a {@link Route.Transmission}. */
   private long lastUntrackedIndex;
+  private LogPosition lastUntrackedSend = LogPosition.START;
   private long lastRelayedIndex;
   /** The size of this turn's runs, which get their routes at its end. */
   private long unroutedBytes;
@@ -120,6 +122,7 @@ final class FollowerRoutes {
   void restartAfter(long index) {
     sentIndex = index;
     lastUntrackedIndex = index;
+    lastUntrackedSend = LogPosition.START;
     lastRelayedIndex = 0;
   }
 
@@ -140,8 +143,17 @@ final class FollowerRoutes {
     unroutedBytes += sizeBytes;
   }
 
-  void recordUntrackedSend(long lastIndex) {
-    lastUntrackedIndex = lastIndex;
+  void recordUntrackedSend(LogPosition last) {
+    lastUntrackedIndex = last.index();
+    lastUntrackedSend = last;
+  }
+
+  /**
+   * Returns the entry that a direct message may follow without a rejection, unless {@code missingIndex} is lost. Such a
+   * message waits behind the untracked ones, but can overtake those that were relayed after them.
+   */
+  LogPosition findLastOrderedSend(long missingIndex, LogPosition lastSent) {
+    return missingIndex <= lastUntrackedSend.index() ? lastUntrackedSend : lastSent;
   }
 
   /** Returns whether a direct message could overtake a relayed one that the follower still needs. */

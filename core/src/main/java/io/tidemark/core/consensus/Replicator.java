@@ -183,7 +183,7 @@ final class Replicator implements EntrySender.Destination {
       sender.setPaused(false);
       if (!probing && receivedIndex < nextIndex - 1 && !routes.isInTransit(receivedIndex + 1)) {
         // The last messages may have been lost. If so, the follower rejects this one.
-        sendEmptyAppend(lastSent);
+        sendEmptyAppend(routes.findLastOrderedSend(receivedIndex + 1, lastSent));
       }
     }
   }

@@ -98,7 +98,9 @@ final class RoutePlanner {
 
   /** Returns the size of the follower's next run, or 0 if it must wait. */
   int getNextRunBytes(FollowerRoutes follower) {
-    if (!isBehind(follower)) {
+    // One that has every committed entry is no slower than the quorum. The small window of a catch-up would keep it
+    // from reaching the others' runs for as long as those are queued.
+    if (!isBehind(follower) || (relaying && follower.hasReceived(log.getCommittedPrefix().index()))) {
       return getMaxRunBytes();
     }
     return follower.isRelayed() ? follower.getCatchUpRunBytes(appendBytesPerNano) : follower.getSlowStartRunBytes();
@@ -397,7 +399,7 @@ final class RoutePlanner {
     if (target.mayReorder()) {
       transmitRun(entries, target, List.of(target));
     } else {
-      target.recordUntrackedSend(entries.getLast().getIndex());
+      target.recordUntrackedSend(entries.getLast().header().getPosition());
       context.outbox().send(target.getNodeId(), createAppend(entries), Entry.retainFrames(entries));
     }
   }

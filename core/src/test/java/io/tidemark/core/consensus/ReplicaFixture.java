@@ -67,6 +67,7 @@ abstract class ReplicaFixture {
   long nonce = 100;
   /** The committed membership with which the next run starts. */
   long tailCacheBytes = 1 << 20;
+  int maxUnflushedBytes = MAX_UNFLUSHED_BYTES;
   Membership initialMembership = Membership.createInitial(List.of(1, 2, 3, 4, 5));
 
   ReplicaFixture() {
@@ -204,7 +205,7 @@ abstract class ReplicaFixture {
 
   private List<String> startRun(RecordingStorage.Image disk, boolean isFounding) {
     var config = new ConsensusConfig(LOG_ID, 1, initialMembership, ++nonce,
-        new Timeouts(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, Duration.ofSeconds(3)), tailCacheBytes, MAX_UNFLUSHED_BYTES,
+        new Timeouts(HEARTBEAT_INTERVAL, ELECTION_TIMEOUT, Duration.ofSeconds(3)), tailCacheBytes, maxUnflushedBytes,
         false);
     storage = new RecordingStorage(disk, host::recordEffect);
     raft = new RaftReplica(config, host, storage, disk.recoverLog(), host, new EmptyStateMachine(), isFounding);

@@ -85,6 +85,21 @@ class RoutePlannerTest extends ReplicaFixture {
   }
 
   @Test
+  void sendsAllQueuedRunsToARestartedStreamThatHasEveryCommittedEntry() {
+    maxUnflushedBytes = 8 << 20;
+    tailCacheBytes = 8 << 20;
+    restartReplica(storage.getDurableImage());
+    startLeader(RelayMode.ROTATE);
+    for (int count = 0; count < 20; count++) {
+      appendEntry(100_000);
+    }
+    receiveMessage(5, 2, new ConsensusMessage.AppendRejected(23, 3, 2, 3));
+
+    assertThat(receiveMessage(5, 2, createProgress(3, createPosition(3, 2), 1)))
+        .anyMatch(message -> message.contains("entries=[22]"));
+  }
+
+  @Test
   void relaysOnlyForTheFollowerWhoseQueueDoesNotDrain() {
     startLeader(RelayMode.AUTO);
     delayEntryToLastFollower(Duration.ofMillis(20));

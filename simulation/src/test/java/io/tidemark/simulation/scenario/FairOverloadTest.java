@@ -49,6 +49,21 @@ class FairOverloadTest extends Scenario {
     cluster.awaitResult(smallBatches.getLast());
   }
 
+  /** A known issue: refusals limit a session's window in batches, and then no batch waits in the fair queue. */
+  @Test
+  void expectedToFailGivesAnEqualShareToASessionWithFarSmallerBatches() {
+    CheckedSession largeSession = openSession(ClientOptions.builder().batchBytes(1 << 20));
+    CheckedSession smallSession = openSession(ClientOptions.builder().batchBytes(1 << 17).overloadTimeout(TIMEOUT));
+    var largeBatches = startAppends(largeSession, 200);
+    cluster.runFor(NORMAL_LATENCY);
+    var smallBatches = startAppends(smallSession, 200);
+
+    cluster.awaitResult(largeBatches.getLast());
+
+    assertThat(smallBatches.stream().filter(CompletableFuture::isDone).count()).isLessThan(160);
+    cluster.awaitResult(smallBatches.getLast());
+  }
+
   @Test
   void storesARecordOfAQuietSessionBeforeTheBacklogOfTheOthers() {
     List<CompletableFuture<Long>> backlog =
@@ -75,6 +90,7 @@ class FairOverloadTest extends Scenario {
 
   @Test
   void refusesASustainedExcessPromptlyByDefault() {
+    limitCapacity(5e6);
     List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
     cluster.runFor(ofSeconds(2));
 
@@ -86,11 +102,12 @@ class FairOverloadTest extends Scenario {
 
   @Test
   void keepsTheSessionsThatFitOnceTheBusiestHasFailed() {
+    limitCapacity(9e6);
     CheckedSession busiestSession = openSession(ClientOptions.builder());
     List<CheckedSession> sessions = Stream.generate(() -> openSession(ClientOptions.builder())).limit(2).toList();
     List<CompletableFuture<Long>> busiestAppends = new ArrayList<>();
     List<CompletableFuture<Long>> appends = new ArrayList<>();
-    // The log carries about 6 MB/s. The busiest session appends 8.6, and the others 2.9 each.
+    // The busiest session appends 8.6 MB/s, and the others 2.9 each.
     for (int step = 0; step < 300; step++) {
       busiestAppends.addAll(startAppends(busiestSession, 3));
       sessions.forEach(session -> appends.addAll(startAppends(session, 1)));
@@ -103,6 +120,7 @@ class FairOverloadTest extends Scenario {
 
   @Test
   void waitsOutASustainedExcessIfTheClientSetsATimeout() {
+    limitCapacity(5e6);
     appendSteadily(ClientOptions.builder().overloadTimeout(TIMEOUT)).forEach(cluster::awaitResult);
   }
 
@@ -117,11 +135,18 @@ class FairOverloadTest extends Scenario {
 
   @Test
   void failsNoSessionForTheBacklogOfAnOutage() {
+    limitCapacity(5e6);
     List<SimulatedNode> majority = List.of(nodeB, nodeC, nodeD);
     cluster.getScheduler().schedule(ofMillis(200).toNanos(), () -> majority.forEach(SimulatedNode::stallDisk));
     cluster.getScheduler().schedule(ofMillis(1700).toNanos(), () -> majority.forEach(SimulatedNode::resumeDisk));
 
     appendSteadily(ClientOptions.builder()).forEach(cluster::awaitResult);
+  }
+
+  /** Divides {@code bytesPerSecond} among the leader's four links, so that no choice of relays carries more. */
+  private void limitCapacity(double bytesPerSecond) {
+    Stream.of(nodeB, nodeC, nodeD, nodeE).forEach(follower -> cluster.getNetwork().getBandwidthLimits()
+        .limitLink(nodeA.getNodeId(), follower.getNodeId(), bytesPerSecond / 4));
   }
 
   /** Three sessions each append 4.2 MB/s for 6 s. */

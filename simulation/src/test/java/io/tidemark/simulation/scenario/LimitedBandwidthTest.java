@@ -71,15 +71,27 @@ class LimitedBandwidthTest extends LoadScenario {
     assertThat(measureLoad(0.7, ofMillis(400)).getLatency(1)).isLessThan(ofMillis(150));
   }
 
-  /** A known issue: the empty append that tests for a loss overtakes relayed entries, so a follower rejects it. */
+  /** The empty append that tests for a loss must not name an entry that it can overtake. */
   @Test
   @Tag("long")
-  void expectedToFailRestartsNoStreamAtTheStartOfAnOverload() {
+  void restartsNoStreamAtTheStartOfAnOverload() {
     MessageRule rejections = filter.holdMessages(ConsensusMessage.AppendRejected.class, _ -> true);
 
     runLoad(3, ofMillis(400));
 
-    assertThat(rejections.getMatchCount()).as("rejections, although no message was lost").isPositive();
+    assertThat(rejections.getMatchCount()).as("rejections, although no message was lost").isZero();
+  }
+
+  /** The followers must share runs again, or the leader's links carry too many copies for the former load. */
+  @Test
+  @Tag("long")
+  void clearsTheBacklogOfAnOverloadUnderTheFormerLoad() {
+    runLoad(3, ofMillis(400));
+
+    for (int count = 0; getUnacknowledgedCount() > 500; count++) {
+      assertThat(count).as("intervals of 500 ms until the producers have no backlog").isLessThan(12);
+      runLoad(1, ofMillis(500));
+    }
   }
 
   @Test

@@ -112,6 +112,10 @@ abstract class LoadScenario extends Scenario {
     return finishMeasurement();
   }
 
+  final int getUnacknowledgedCount() {
+    return appendCount - latenciesNanos.size();
+  }
+
   /** Returns how many bytes the log of {@code node} is shorter than that of {@code nodeA}. */
   final long getLagBytes(SimulatedNode node) {
     return getRaft(nodeA).getTail().bytePosition() - getRaft(node).getTail().bytePosition();

@@ -75,8 +75,11 @@ class RackRelayTest {
 
     @Test
     void servesFollowersDirectlyThatTheirRelaysCannotReach() {
+      // Either node of a rack can be its relay, so both directions are cut.
       cluster.getNetwork().cutLink(1, 4);
+      cluster.getNetwork().cutLink(4, 1);
       cluster.getNetwork().cutLink(2, 5);
+      cluster.getNetwork().cutLink(5, 2);
 
       producer.appendFor(ofMillis(500));
 
