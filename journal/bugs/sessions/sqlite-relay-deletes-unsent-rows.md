@@ -6,6 +6,6 @@
 
 **Fix.** The relay stores the highest id that it may have appended, and stops if the session is beyond that. `Outbox.fetchEntries` states the rule for other implementations.
 
-**Cost.** One more transaction per 500 rows or less. An existing database needs its counter set once.
+**Cost.** One more transaction per 500 rows or less. An existing database needs its counter set once, as the error says. Starting it at the table's sequence would accept a database that was restored to before the upgrade.
 
 **Test.** `OutboxRelayTest.stopsAndDeletesNothingIfTheDatabaseReusesIds`. The older test there kept rows by holding the write lock, which now also stops the append; a trigger keeps them instead.

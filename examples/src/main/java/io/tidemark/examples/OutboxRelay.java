@@ -81,7 +81,8 @@ public final class OutboxRelay implements Outbox {
         ResultSet counter = statement.executeQuery("SELECT last_number FROM outbox_counter")) {
       if (!counter.next() || counter.getLong(1) < lastNumber) {
         throw new IllegalStateException("the session has stored number " + lastNumber + ", which outbox_counter has "
-            + "not reached: the database was restored. Delete the rows that the log has, and use a new session name");
+            + "not reached. If the database was restored, delete the rows that the log has, and use a new session "
+            + "name. If it is only older than that table, run: UPDATE outbox_counter SET last_number = " + lastNumber);
       }
     }
   }
