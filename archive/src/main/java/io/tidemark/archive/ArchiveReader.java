@@ -7,10 +7,12 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.protocol.record.RecordCursor;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /** Reads an archive without a cluster. Its methods block, and throw {@link ArchiveException}. */
@@ -31,8 +33,23 @@ public final class ArchiveReader {
 
   /** Returns the newest manifest of each instance of a log. */
   public List<Manifest> listManifests(String logName) {
-    return awaitResult(store.listNames(logName + "/", "", Integer.MAX_VALUE)).stream()
-        .flatMap(instance -> findManifest(new ArchiveKeys(logName, instance)).stream()).toList();
+    return listManifests(logName, (_, damage) -> {
+      throw damage;
+    });
+  }
+
+  /** Like {@link #listManifests(String)}, but passes each instance with a damaged manifest to {@code onDamage}. */
+  List<Manifest> listManifests(String logName, BiConsumer<ArchiveKeys, ArchiveException> onDamage) {
+    List<Manifest> manifests = new ArrayList<>();
+    for (String instance : awaitResult(store.listNames(logName + "/", "", Integer.MAX_VALUE))) {
+      var keys = new ArchiveKeys(logName, instance);
+      try {
+        findManifest(keys).ifPresent(manifests::add);
+      } catch (ArchiveException e) {
+        onDamage.accept(keys, e.requireDamage());
+      }
+    }
+    return manifests;
   }
 
   /** Selects as an {@link InstanceSelector} does. {@code instance} may be empty. */

@@ -23,30 +23,40 @@ import java.util.stream.Stream;
  *
  * @param lostSnapshots the stored snapshots that are missing or damaged, which the restored log omits
  * @param evictedConsumers the consumers that needed records which a later cut has deleted from the archive
+ * @param missingEndOffset the end of such records that the floor may not pass yet, or 0
  * @param lostDecisionCount the number of the oldest decisions that it omits, up to a missing or damaged page
  * @param formatVersion that of the restored state, which halts a node that does not know it
  */
 public record ArchiveRestore(Map<String, String> settings, long firstOffset, long endOffset,
-    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers, long lostDecisionCount, int formatVersion) {
+    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers, long missingEndOffset, long lostDecisionCount,
+    int formatVersion) {
   /**
-   * Stores a {@link RestorePoint} at the last entry of {@code source} that ends at or before {@code toOffset}. Blocks.
+   * Where a restore ends: at the last entry that ends at or before {@code toOffset}.
+   *
+   * @param evictsProtected whether protected consumers are evicted if a cut after that entry has deleted their records;
+   *        otherwise the restore is refused
+   */
+  public record Target(long toOffset, boolean evictsProtected) {
+    public static final Target END = new Target(Long.MAX_VALUE, false);
+  }
+
+  /**
+   * Stores a {@link RestorePoint} at the {@code target} in {@code source}. Blocks.
    *
    * @param changes the settings that replace archived ones
    * @param attemptId a random number
    */
-  public static ArchiveRestore prepareRestore(ArchiveReader reader, ArchiveKeys source, long toOffset,
-      PendingRestore request, Map<String, String> changes, long attemptId) {
+  public static ArchiveRestore prepareRestore(ArchiveReader reader, ArchiveKeys source, Target target,
+      PendingRestore request, Map<String, String> changes, long attemptId, long timeMillis) {
     ObjectStore store = reader.getStore();
-    long timeMillis = System.currentTimeMillis();
     // The source may still run, and must delete nothing between the read of its manifest and the final pin.
     String temporaryKey = Pins.formatTemporaryKey(source, timeMillis, attemptId);
     ArchiveReader.awaitResult(store.putObject(temporaryKey, List.of(new byte[1])));
     try {
       ArchiveRestore restore =
           storePoint(reader, reader.findManifest(source).orElseThrow(
-              () -> new IllegalArgumentException("instance " + source.instance() + " was retired")), toOffset, request,
-              changes,
-              attemptId, timeMillis);
+              () -> new IllegalArgumentException("instance " + source.instance() + " was retired")), target, request,
+              changes, attemptId, timeMillis);
       if (ArchiveReader.awaitResult(ArchiveException.recoverMissing(store.readObject(temporaryKey, 0, 1))).isEmpty()) {
         removeOrigin(reader, restore.settings);
         throw new ArchiveException(ArchiveException.Kind.UNAVAILABLE, store.getUri(), temporaryKey, "the restore took "
@@ -83,10 +93,11 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     return settings;
   }
 
-  private static ArchiveRestore storePoint(ArchiveReader reader, Manifest manifest, long toOffset,
+  private static ArchiveRestore storePoint(ArchiveReader reader, Manifest manifest, Target target,
       PendingRestore request, Map<String, String> changes, long attemptId, long timeMillis) {
     ObjectStore store = reader.getStore();
     ArchiveKeys source = manifest.keys();
+    long toOffset = target.toOffset();
     if (toOffset < manifest.floorOffset()) {
       throw new IllegalArgumentException(
           "offset " + toOffset + " is below the archive's floor " + manifest.floorOffset());
@@ -99,9 +110,9 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       throw new IllegalArgumentException("offset " + toOffset + " precedes the first archived state of format 3");
     }
     // A cut that the archived entries lack has deleted nothing, unless it precedes the archive.
-    boolean precedesCut = tail.getIndex() < manifest.getRange().lastIndex()
-        || retention.getFloor().offset() < manifest.getRange().firstOffset();
-    long floorOffset = precedesCut ? manifest.floorOffset() : 0;
+    boolean isPartial = tail.getIndex() < manifest.getRange().lastIndex();
+    boolean precedesCut = isPartial || retention.getFloor().offset() < manifest.getRange().firstOffset();
+    long floorOffset = precedesCut ? manifest.floorOffset() : manifest.missingEndOffset();
     if (tail.getEndOffset() < floorOffset) {
       throw new IllegalArgumentException("the last entry boundary at or before offset " + toOffset + " is "
           + tail.getEndOffset() + ", below the archive's floor " + floorOffset);
@@ -118,7 +129,12 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       restore.updateSettings(retention, tail, changes, timeMillis);
     }
     List<String> alreadyEvicted = retention.listEvictedConsumerNames();
-    restore.raiseFloor(retention, tail, floorOffset, timeMillis);
+    if (isPartial) {
+      restore.raiseFloor(retention, tail, floorOffset, target.evictsProtected(), timeMillis);
+    } else {
+      restore.recordMissingRecords(retention, tail, floorOffset, timeMillis);
+    }
+    boolean holdsFloor = retention.getFloor().offset() < floorOffset;
     String key = Pins.formatKey(source, roots, attemptId);
     long firstOffset = manifest.descriptor().firstOffset();
     ArchiveReader.awaitResult(
@@ -128,7 +144,8 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     settings.putAll(Map.of("archive-uri", store.getUri(), "archive-origin", key));
     return new ArchiveRestore(settings, firstOffset, tail.getEndOffset(), lostSnapshots,
         retention.listEvictedConsumerNames().stream().filter(name -> !alreadyEvicted.contains(name)).toList(),
-        lostDecisionCount, retention.getFormatVersion());
+        holdsFloor ? floorOffset : 0, lostDecisionCount,
+        Math.max(retention.getFormatVersion(), holdsFloor ? FormatVersion.V4 : 0));
   }
 
   /** Replaces a subtree that extends beyond {@code tail} by its children, so that the pin protects no later object. */

@@ -92,8 +92,9 @@ public final class GarbageCollector {
   /** A restore replays from a checkpoint, so only whole segments expire. */
   private static CompletableFuture<Long> findExpiredIndex(Input input) {
     ArchiveState archive = input.archive();
+    long expiredOffset = Math.max(archive.expiredOffset(), archive.missingEndOffset());
     return input.tree().readObjectNode(
-        range -> range.endOffset() > archive.expiredOffset() || range.lastIndex() == archive.archived().index())
+        range -> range.endOffset() > expiredOffset || range.lastIndex() == archive.archived().index())
         .thenApply(IndexNode::checkpointIndex);
   }
 

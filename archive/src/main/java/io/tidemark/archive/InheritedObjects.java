@@ -10,10 +10,12 @@ import java.util.function.Predicate;
 public final class InheritedObjects {
   private final ArchiveTree tree;
   private final long floorOffset;
+  private final long sweptOffset;
   private long intactOffset;
   private Predicate<ArchiveRange> selectsNext;
 
-  private InheritedObjects(ArchiveTree tree, long floorOffset, long highestFloorOffset) {
+  private InheritedObjects(ArchiveTree tree, long floorOffset, long highestFloorOffset, long sweptOffset) {
+    this.sweptOffset = sweptOffset;
     this.tree = tree;
     this.floorOffset = floorOffset;
     ArchiveRange last = tree.roots().getLast().range();
@@ -27,19 +29,25 @@ public final class InheritedObjects {
    *
    * @param floorOffset the floor of the log that has {@code tree}
    * @param highestFloorOffset the highest floor of any instance that shares objects with it
+   * @param sweptOffset the segments below it count as deleted, because a sweep may be deleting them
    */
   public static CompletableFuture<OptionalLong> findIntactOffset(ArchiveTree tree, long floorOffset,
-      long highestFloorOffset) {
+      long highestFloorOffset, long sweptOffset) {
     if (tree.roots().isEmpty()
         || highestFloorOffset <= floorOffset && highestFloorOffset < tree.roots().getLast().range().endOffset()) {
       return CompletableFuture.completedFuture(OptionalLong.empty());
     }
-    var objects = new InheritedObjects(tree, floorOffset, highestFloorOffset);
+    var objects = new InheritedObjects(tree, floorOffset, highestFloorOffset, sweptOffset);
+    if (sweptOffset >= tree.roots().getLast().range().endOffset()) {
+      return CompletableFuture.completedFuture(OptionalLong.of(objects.intactOffset));
+    }
     return ArchiveException.recoverMissing(Futures.repeatWhile(objects::readPreviousObject).thenApply(_ -> true))
-        .thenApply(complete -> complete.isPresent() ? OptionalLong.empty() : OptionalLong.of(objects.intactOffset));
+        .thenApply(complete -> complete.isPresent() && objects.intactOffset <= floorOffset
+            ? OptionalLong.empty()
+            : OptionalLong.of(objects.intactOffset));
   }
 
-  /** Reads past the cache. Completes with false at the start of the floor's segment. */
+  /** Reads past the cache. Completes with false at the start of the first segment that is needed and kept. */
   private CompletableFuture<Boolean> readPreviousObject() {
     return tree.findPath(selectsNext, 1).thenCompose(path -> {
       ArchiveRange range = path.getLast().range();
@@ -47,7 +55,7 @@ public final class InheritedObjects {
       return SliceCache.loadSlice(tree.store(), path.getLast().slice()).thenApply(bytes -> {
         boolean startsSegment = IndexNode.CODEC.decode(bytes).checkpoint().isPresent();
         intactOffset = startsSegment ? range.firstOffset() : intactOffset;
-        return !startsSegment || range.firstOffset() > floorOffset;
+        return !startsSegment || range.firstOffset() > Math.max(floorOffset, sweptOffset);
       });
     });
   }

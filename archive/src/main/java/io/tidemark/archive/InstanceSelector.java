@@ -6,9 +6,11 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -20,10 +22,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InstanceSelector {
   private static final String SITE_SEPARATOR = "@";
+  private static final int MAX_LISTED_INSTANCE_COUNT = 20;
 
   private final ArchiveReader reader;
   private final List<String> selectors;
   private final Map<String, List<Manifest>> manifestsByLogName = new HashMap<>();
+  private final Map<ArchiveKeys, ArchiveException> damagesByInstance = new LinkedHashMap<>();
   private @Nullable ArchiveSites sites;
 
   /** Each of {@code selectors} is the name of an instance, a cluster id or a site name. None selects all. */
@@ -34,7 +38,12 @@ public final class InstanceSelector {
 
   /** Returns the newest manifest of each instance of {@code logName} that a selector matches. */
   public List<Manifest> listManifests(String logName) {
-    return listAllManifests(logName).stream().filter(this::isSelected).toList();
+    List<Manifest> manifests = listAllManifests(logName).stream().filter(this::isSelected).toList();
+    boolean hasNamed = manifests.stream().anyMatch(this::isNamed);
+    requireIntact(logName, keys -> selectors.isEmpty() || selectors.contains(keys.instance())
+        || !hasNamed && selectors.stream().anyMatch(selector -> (selector + SITE_SEPARATOR)
+            .startsWith(keys.getClusterId() + SITE_SEPARATOR)));
+    return manifests;
   }
 
   /** Returns whether a selector is the name of that instance. */
@@ -68,7 +77,7 @@ public final class InstanceSelector {
     if (selectors.stream().noneMatch(selector -> selector.contains(SITE_SEPARATOR))) {
       return;
     }
-    List<Manifest> all = reader.listLogNames().stream().flatMap(this::streamReadableManifests).toList();
+    List<Manifest> all = listSiteManifests();
     List<Manifest> selected = all.stream().filter(manifest -> selectors.contains(getSiteName(manifest))).toList();
     Set<String> clusterIds =
         selected.stream().map(manifest -> manifest.keys().getClusterId()).collect(Collectors.toSet());
@@ -78,10 +87,33 @@ public final class InstanceSelector {
     for (Manifest manifest : all) {
       String logName = manifest.keys().logName();
       if (clusterIds.contains(manifest.keys().getClusterId()) && !copies.contains(getSiteName(manifest))
-          && listManifests(logName).isEmpty()) {
+          && listAllManifests(logName).stream().noneMatch(this::isSelected)) {
         requireOne(logName, List.of(), listAllManifests(logName));
       }
     }
+  }
+
+  /**
+   * Throws unless a selector was given, or {@code sources} are of one site that has not taken its cluster id over from
+   * another. Otherwise a cluster that still runs may share the id of the lost one.
+   */
+  public void requireOneSite(List<Manifest> sources) {
+    if (selectors.isEmpty() && (sources.stream().map(this::getSiteName).distinct().count() > 1
+        || sources.stream().anyMatch(this::isCopyOfOtherSite))) {
+      throw new IllegalArgumentException("several sites may have used the cluster id "
+          + Names.quote(sources.getFirst().keys().getClusterId())
+          + ", so nothing was retired; pass --instance with each site or instance that is lost: "
+          + sources.stream().limit(MAX_LISTED_INSTANCE_COUNT).map(this::describeInstance)
+              .collect(Collectors.joining(", ")));
+    }
+  }
+
+  private boolean isCopyOfOtherSite(Manifest manifest) {
+    return reader.findPinKey(manifest).flatMap(RestorePoint::parseSource)
+        .filter(source -> source.isOfCluster(manifest.keys().getClusterId()))
+        .filter(source -> listAllManifests(source.logName()).stream()
+            .noneMatch(other -> other.keys().equals(source) && hasSameSite(manifest, other)))
+        .isPresent();
   }
 
   /** Returns {@code first}, and the selected instances of the later partitions of its log name. */
@@ -97,6 +129,9 @@ public final class InstanceSelector {
         .filter(manifest -> manifest.descriptor().logId() == first.descriptor().logId() + index
             && manifest.keys().getClusterId().equals(first.keys().getClusterId()))
         .toList();
+    boolean hasNamed = all.stream().anyMatch(this::isNamed);
+    requireIntact(name, keys -> selectors.contains(keys.instance()) || !hasNamed && keys.instance()
+        .startsWith(first.keys().getClusterId() + "-" + (first.descriptor().logId() + index) + "-"));
     if (all.isEmpty()) {
       throw new ArchiveException(ArchiveException.Kind.MISSING, reader.getStore().getUri(), name + "/",
           "the archive lacks partition " + name + " of instance " + first.keys().instance());
@@ -174,25 +209,27 @@ public final class InstanceSelector {
 
   private String getSiteName(Manifest manifest) {
     if (sites == null) {
-      sites = new ArchiveSites(reader.listLogNames().stream().flatMap(this::streamReadableManifests).toList());
+      sites = new ArchiveSites(listSiteManifests());
     }
     return manifest.keys().getClusterId() + SITE_SEPARATOR + Long.toHexString(sites.findSiteId(manifest));
   }
 
-  /** Damage in one log must not keep another from being restored. */
-  private Stream<Manifest> streamReadableManifests(String logName) {
-    try {
-      return listAllManifests(logName).stream();
-    } catch (ArchiveException e) {
-      if (e.getKind() == ArchiveException.Kind.UNAVAILABLE) {
-        throw e;
-      }
-      return Stream.empty();
-    }
+  private List<Manifest> listSiteManifests() {
+    return reader.listLogNames().stream().flatMap(name -> listAllManifests(name).stream()).toList();
   }
 
+  /** A damaged manifest fails only the selections that could mean its instance. */
+  private void requireIntact(String logName, Predicate<ArchiveKeys> couldBeMeant) {
+    damagesByInstance.forEach((keys, damage) -> {
+      if (keys.logName().equals(logName) && couldBeMeant.test(keys)) {
+        throw damage;
+      }
+    });
+  }
+
+  /** Omits the damaged ones. */
   private List<Manifest> listAllManifests(String logName) {
-    return manifestsByLogName.computeIfAbsent(logName, reader::listManifests);
+    return manifestsByLogName.computeIfAbsent(logName, name -> reader.listManifests(name, damagesByInstance::put));
   }
 
   private static Stream<String> listFirstNames(String logName) {

@@ -20,11 +20,20 @@ import java.util.concurrent.CompletableFuture;
  * @param snapshotIds the archived stored snapshots; one that was replaced before its upload is not among them
  * @param deleted whether the entries include the deletion of the log
  * @param writer absent before format 4
+ * @param missingEndOffset that of the log's state, which {@code floorOffset} includes
  */
 public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveRef> roots, long floorOffset,
-    List<Long> snapshotIds, long timeMillis, ArchivedAccess access, boolean deleted, Optional<ManifestWriter> writer) {
+    List<Long> snapshotIds, long timeMillis, ArchivedAccess access, boolean deleted, Optional<ManifestWriter> writer,
+    long missingEndOffset) {
   private static final Codec<Manifest> CODEC = Codec.of(Manifest.class);
   private static final long UNKNOWN_GENERATION_ID = -1;
+
+  /** Creates the manifest of a log that lacks no records above its floor. */
+  public Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveRef> roots, long floorOffset,
+      List<Long> snapshotIds, long timeMillis, ArchivedAccess access, boolean deleted,
+      Optional<ManifestWriter> writer) {
+    this(keys, descriptor, roots, floorOffset, snapshotIds, timeMillis, access, deleted, writer, 0);
+  }
 
   /** Returns the newest manifest of an instance, if it has one. */
   public static CompletableFuture<Optional<Manifest>> readNewest(ObjectStore store, ArchiveKeys keys) {

@@ -42,13 +42,14 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
 
   /** Returns whether a log that was restored from {@code source} has stored a manifest. Blocks. */
   public static boolean hasSuccessor(ArchiveReader reader, ArchiveKeys source) {
-    return reader.listManifests(source.logName()).stream().flatMap(other -> reader.findRestorePoint(other).stream())
+    return reader.listManifests(source.logName(), (_, _) -> {}).stream()
+        .flatMap(other -> reader.findRestorePoint(other).stream())
         .anyMatch(point -> point.source().equals(source));
   }
 
   /** Returns whether a log that is not deleted was restored from {@code source} with all of its records. Blocks. */
   public static boolean hasCompleteSuccessor(ArchiveReader reader, Manifest source) {
-    return reader.listManifests(source.keys().logName()).stream()
+    return reader.listManifests(source.keys().logName(), (_, _) -> {}).stream()
         .anyMatch(other -> !other.deleted() && reader.isRestoredFromEnd(other, source));
   }
 

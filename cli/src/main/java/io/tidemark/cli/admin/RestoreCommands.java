@@ -68,7 +68,8 @@ public final class RestoreCommands {
         description = "Replaces an archived log setting, such as max-bytes on smaller disks. Repeatable.")
     private List<String> assignments = new ArrayList<>();
 
-    final void restoreLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests, long toOffset) {
+    final void restoreLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
+        ArchiveRestore.Target target) {
       Map<String, String> changes = parseAssignments(assignments);
       if (changes.containsKey("archive-uri") || changes.containsKey("archive-origin")) {
         throw createUsageError("--set cannot change archive-uri or archive-origin of a restored log");
@@ -78,10 +79,10 @@ public final class RestoreCommands {
       String actor = identity.kind() == Identity.Kind.UNRESTRICTED ? ClientOptions.builder().build().getActor()
           : identity.getActor();
       int partitionCount = manifests.getFirst().descriptor().partitionCount();
-      if (partitionCount > 0 && toOffset != Long.MAX_VALUE) {
+      if (partitionCount > 0 && target.toOffset() != Long.MAX_VALUE) {
         throw createUsageError("--to does not apply to a partitioned log");
       }
-      List<ArchiveRestore> restores = createLog(client, reader, manifests, toOffset, new PendingRestore(actor, reason),
+      List<ArchiveRestore> restores = createLog(client, reader, manifests, target, new PendingRestore(actor, reason),
           changes);
       for (int index = 0; index < restores.size(); index++) {
         printRestore(manifests.get(index).keys(), restores.get(index));
@@ -90,15 +91,15 @@ public final class RestoreCommands {
 
     /** Removes its pins if the log was certainly not created, since they would stop deletions for good. */
     private static List<ArchiveRestore> createLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
-        long toOffset, PendingRestore request, Map<String, String> settings) {
+        ArchiveRestore.Target target, PendingRestore request, Map<String, String> settings) {
       LogDescriptor descriptor = manifests.getFirst().descriptor();
       String logName = Partitions.getLogName(descriptor.name());
       long attemptId = RANDOM.nextLong();
       List<ArchiveRestore> restores = new ArrayList<>();
       boolean isRequested = false;
       try {
-        manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), toOffset,
-            request, settings, attemptId)));
+        manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), target,
+            request, settings, attemptId, System.currentTimeMillis())));
         int clusterFormat = client.getAdmin().describeCluster().formatVersion();
         restores.forEach(restore -> restore.requireFormat(logName, clusterFormat));
         (descriptor.partitionCount() == 0
@@ -128,6 +129,7 @@ public final class RestoreCommands {
           Results.createLogResult(source.logName()).put("restored", true).put("instance", source.instance())
               .put("end_offset", restore.endOffset()).put("lost_snapshots", restore.lostSnapshots())
               .put("evicted_consumers", restore.evictedConsumers())
+              .put("missing_end_offset", restore.missingEndOffset())
               .put("lost_decision_count", restore.lostDecisionCount()),
           "Restored log " + source.logName() + " up to offset " + restore.endOffset() + "." + restore.lostSnapshots()
               .stream().map(lost -> "\nThe archive has no intact copy of " + Formats.describeSnapshot(lost) + ".")
@@ -135,6 +137,9 @@ public final class RestoreCommands {
               + (restore.lostDecisionCount() == 0 ? ""
                   : "\nOmitted the oldest " + restore.lostDecisionCount()
                       + " decisions, up to a missing or damaged page.")
+              + (restore.missingEndOffset() == 0 ? ""
+                  : "\nA cut has deleted the records below offset " + restore.missingEndOffset()
+                      + "; 'retention explain' shows what keeps the floor from passing them.")
               + restore.evictedConsumers().stream()
                   .map(name -> "\nEvicted consumer " + name + ", whose records a later cut has deleted.")
                   .collect(Collectors.joining()));
@@ -157,6 +162,10 @@ public final class RestoreCommands {
         description = "End at the last entry boundary at or before this offset. Default: the archive's end.")
     private long toOffset = Long.MAX_VALUE;
 
+    @Option(names = "--force",
+        description = "With --to: evict the protected consumers whose records a later cut has deleted.")
+    private boolean force;
+
     @Override
     protected void run(TidemarkClient client) {
       if (listExistingNames(client).contains(logName)) {
@@ -167,7 +176,7 @@ public final class RestoreCommands {
         List<Manifest> manifests =
             archive.createSelector(reader).selectPartitions(Names.requireValidLogName("log name", logName));
         new AccessRestorer(client, reader, getOutput()).restoreLogAccess(manifests.getFirst(),
-            () -> restoreLog(client, reader, manifests, toOffset));
+            () -> restoreLog(client, reader, manifests, new ArchiveRestore.Target(toOffset, force)));
       });
     }
   }
@@ -185,7 +194,7 @@ public final class RestoreCommands {
         new AccessRestorer(client, reader, getOutput()).restoreSiteAccess(logs.stream().map(List::getFirst).toList());
         for (List<Manifest> manifests : logs) {
           damagedLogs.runForLog(Partitions.getLogName(manifests.getFirst().keys().logName()),
-              () -> restoreLog(client, reader, manifests, Long.MAX_VALUE));
+              () -> restoreLog(client, reader, manifests, ArchiveRestore.Target.END));
         }
         damagedLogs.requireNone();
       });

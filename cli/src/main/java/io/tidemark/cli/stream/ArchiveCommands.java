@@ -199,6 +199,7 @@ public final class ArchiveCommands {
           throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive has no instance of cluster "
               + Names.quote(clusterId) + " from which a log was restored; 'archive verify' lists the instances");
         }
+        selector.requireOneSite(sources);
         if (!force) {
           sources.forEach(source -> requireCompleteSuccessor(reader, source));
         }

@@ -3,9 +3,11 @@ package io.tidemark.core.retention;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.core.watermark.ArchivedPoint;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.ArchiveEndMark;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.LogSettings;
@@ -17,6 +19,10 @@ import java.util.stream.Stream;
 
 /** Applies the commands that concern the archive. No other code moves the archived point or the local floor. */
 record ArchiveCommands(RetentionData data, EntryHeader entry) {
+  /** Only a store that never returns keeps its marks, so the oldest are given up beyond these numbers. */
+  private static final int MAX_END_MARK_COUNT = 16;
+  private static final int MAX_METADATA_END_MARK_COUNT = 16_384;
+
   Response applyCommand(LeaderCommand.UploadCommand command) {
     return switch (command) {
       case LeaderCommand.CommitArchive commit -> commitArchive(commit);
@@ -24,6 +30,14 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
       case LeaderCommand.IdentifyArchiveStore identify -> identifyStore(identify);
       case LeaderCommand.ForkArchive fork -> forkArchive(fork);
       case LeaderCommand.SkipDeletedRecords skip -> skipDeletedRecords(skip);
+      case LeaderCommand.RemoveEndMark remove -> {
+        data.endMarks.remove(remove.mark());
+        yield Response.DONE;
+      }
+      case LeaderCommand.CutMissingRecords _ -> {
+        new FloorCommands(data, entry).cutMissingRecords(DecisionWriter.SYSTEM_ACTOR);
+        yield Response.DONE;
+      }
     };
   }
 
@@ -41,7 +55,7 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
         roots, archive.localFloorOffset(), isFloorArchived ? archive.pendingFloor().offset() : archive.expiredOffset(),
         isFloorArchived ? new ArchivedPoint(entry.index(), data.floorOffset) : archive.pendingFloor(),
         command.snapshotIds(), command.nextPageIndex(), "", entry.index(), archive.storeId(), command.closes(),
-        archive.pinKey()));
+        archive.pinKey(), archive.missingEndOffset()));
     return Response.DONE;
   }
 
@@ -62,11 +76,9 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
   private Response skipDeletedRecords(LeaderCommand.SkipDeletedRecords command) {
     ArchiveState archive = requireEpoch(command.epoch());
     long localFloorOffset = data.getLocalFloorOffset();
-    new FloorCommands(data, entry).skipDeletedRecords(Math.min(command.intactOffset(), localFloorOffset),
-        DecisionWriter.SYSTEM_ACTOR, "the disks were restored from a backup, and a cut after that backup has deleted "
-            + "the archived records below offset " + command.intactOffset());
-    data.archive = Optional
-        .of(archive.withDeletedPrefix(data.floorOffset, command.intactOffset() < localFloorOffset, entry.index()));
+    data.archive = Optional.of(archive.withDeletedPrefix(data.floorOffset,
+        Math.min(command.intactOffset(), localFloorOffset), command.intactOffset() < localFloorOffset, entry.index()));
+    new FloorCommands(data, entry).recordMissingRecords(DecisionWriter.SYSTEM_ACTOR);
     return Response.DONE;
   }
 
@@ -98,23 +110,33 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
     if (settings.archiveUri().equals(previous.archiveUri())) {
       return;
     }
-    if (data.deleted) {
-      data.archive = data.archive.map(ArchiveState::toClosed);
-      return;
-    }
-    if (data.getLocalFloorOffset() > data.floorOffset) {
+    if (!data.deleted && data.getLocalFloorOffset() > data.floorOffset) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT,
           "offsets [" + data.floorOffset + ", " + data.getLocalFloorOffset() + ") of log '" + data.getLogName()
               + "' are only in its archive; to change archive-uri, first trim the log to offset "
               + data.getLocalFloorOffset());
+    }
+    data.findEndMark().ifPresent(this::addEndMark);
+    if (data.deleted) {
+      data.archive = data.archive.map(ArchiveState::toClosed);
+      return;
     }
     data.archive = settings.archiveUri().isEmpty()
         ? Optional.empty()
         : Optional.of(ArchiveState.createEmpty(entry.index(), data.floorOffset));
   }
 
+  void addEndMark(ArchiveEndMark mark) {
+    if (data.formatVersion >= FormatVersion.V4) {
+      data.endMarks.add(mark);
+      if (data.endMarks.size() > (data.isMetadataLog() ? MAX_METADATA_END_MARK_COUNT : MAX_END_MARK_COUNT)) {
+        data.endMarks.removeFirst();
+      }
+    }
+  }
+
   private boolean extendsArchive(ArchiveState archive, List<ArchiveRef> roots) {
-    return !roots.isEmpty() && roots.getFirst().range().firstOffset() <= data.floorOffset
+    return !roots.isEmpty() && roots.getFirst().range().firstOffset() <= data.getReadableOffset()
         && IntStream.range(1, roots.size())
             .allMatch(index -> roots.get(index - 1).range().isFollowedBy(roots.get(index).range()))
         && roots.getLast().range().lastIndex() > archive.archived().index()

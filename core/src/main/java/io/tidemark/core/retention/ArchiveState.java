@@ -22,21 +22,23 @@ import java.util.List;
  * @param storeId the id of the marker object that identifies the store; 0 until it is known, and nothing is uploaded
  * @param closed whether the log is deleted, and the deletion is archived or an operator has given that up
  * @param pinKey the pin on the instance from which this one was forked, or empty
+ * @param missingEndOffset the records below it were deleted by a cut that a restore has undone. It exceeds the floor
+ *        for as long as a protected consumer or a missing snapshot forbids that cut
  */
 public record ArchiveState(long epoch, ArchivedPoint archived, List<ArchiveRef> roots, long localFloorOffset,
     long expiredOffset, ArchivedPoint pendingFloor, List<Long> snapshotIds, long nextPageIndex, String problem,
-    long commandIndex, long storeId, boolean closed, String pinKey) {
+    long commandIndex, long storeId, boolean closed, String pinKey, long missingEndOffset) {
   static ArchiveState createEmpty(long epoch, long floorOffset) {
     ArchivedPoint start = new ArchivedPoint(0, floorOffset);
-    return new ArchiveState(epoch, start, List.of(), floorOffset, floorOffset, start, List.of(), 0, "", 0, 0, false,
-        "");
+    return new ArchiveState(epoch, start, List.of(), floorOffset, floorOffset, start, List.of(), 0, "", 0, 0, false, "",
+        0);
   }
 
   /** Returns the state of a restored log, whose disks hold none of the entries under {@code roots}. */
   static ArchiveState createRestored(List<ArchiveRef> roots, long floorOffset) {
     ArchiveRange last = roots.getLast().range();
     return new ArchiveState(0, new ArchivedPoint(last.lastIndex(), last.endOffset()), roots, last.endOffset(),
-        floorOffset, new ArchivedPoint(0, floorOffset), List.of(), 0, "", 0, 0, false, "");
+        floorOffset, new ArchivedPoint(0, floorOffset), List.of(), 0, "", 0, 0, false, "", 0);
   }
 
   /** Returns whether a log of {@code formatVersion} accepts another {@code storeId}. */
@@ -46,30 +48,29 @@ public record ArchiveState(long epoch, ArchivedPoint archived, List<ArchiveRef> 
 
   ArchiveState withProgress(long newLocalFloorOffset, String newProblem, long entryIndex) {
     return new ArchiveState(epoch, archived, roots, newLocalFloorOffset, expiredOffset, pendingFloor, snapshotIds,
-        nextPageIndex, newProblem, entryIndex, storeId, closed, pinKey);
+        nextPageIndex, newProblem, entryIndex, storeId, closed, pinKey, missingEndOffset);
   }
 
   ArchiveState toClosed() {
     return new ArchiveState(epoch, archived, roots, localFloorOffset, expiredOffset, pendingFloor, snapshotIds,
-        nextPageIndex, problem, commandIndex, storeId, true, pinKey);
+        nextPageIndex, problem, commandIndex, storeId, true, pinKey, missingEndOffset);
   }
 
   ArchiveState withStoreId(long newStoreId, long entryIndex) {
     return new ArchiveState(epoch, archived, roots, localFloorOffset, expiredOffset, pendingFloor, snapshotIds,
-        nextPageIndex, problem, entryIndex, newStoreId, closed, pinKey);
+        nextPageIndex, problem, entryIndex, newStoreId, closed, pinKey, missingEndOffset);
   }
 
   /** The new instance gets its own copies of the snapshots and decision pages. */
   ArchiveState toFork(long newEpoch, String newPinKey, long entryIndex) {
     return new ArchiveState(newEpoch, archived, roots, localFloorOffset, expiredOffset, pendingFloor, List.of(), 0,
-        problem, entryIndex, storeId, closed, newPinKey);
+        problem, entryIndex, storeId, closed, newPinKey, missingEndOffset);
   }
 
-  /** Returns the state without the records below {@code floorOffset}, and unless {@code keepsRoots} without any. */
-  ArchiveState withDeletedPrefix(long floorOffset, boolean keepsRoots, long entryIndex) {
-    var start = new ArchivedPoint(0, floorOffset);
-    return new ArchiveState(epoch, keepsRoots ? archived : start, keepsRoots ? roots : List.of(),
-        Math.max(localFloorOffset, floorOffset), floorOffset, start, snapshotIds, nextPageIndex, problem, entryIndex,
-        storeId, closed, pinKey);
+  /** Returns the state without the records below {@code endOffset}, and unless {@code keepsRoots} without any. */
+  ArchiveState withDeletedPrefix(long floorOffset, long endOffset, boolean keepsRoots, long entryIndex) {
+    return new ArchiveState(epoch, keepsRoots ? archived : new ArchivedPoint(0, Math.max(floorOffset, endOffset)),
+        keepsRoots ? roots : List.of(), localFloorOffset, floorOffset, new ArchivedPoint(0, floorOffset), snapshotIds,
+        nextPageIndex, problem, entryIndex, storeId, closed, pinKey, Math.max(missingEndOffset, endOffset));
   }
 }

@@ -60,24 +60,46 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
     return Response.DONE;
   }
 
-  /**
-   * Raises the floor over records that the archive no longer has, whatever holds it, and evicts each consumer that
-   * needs them. Only a restore can have a floor below that of its archive.
-   */
-  void skipDeletedRecords(long newOffset, String actor, String reason) {
-    long previousOffset = data.floorOffset;
-    if (newOffset <= previousOffset) {
-      return;
+  /** Follows a rise of {@link ArchiveState#missingEndOffset}. If the floor cannot follow, a decision says why. */
+  void recordMissingRecords(String actor) {
+    cutMissingRecords(actor);
+    long endOffset = data.getReadableOffset();
+    if (endOffset > data.floorOffset) {
+      addPositionSnapshot(endOffset);
+      new DecisionWriter(data, entry, actor).addDecision(Decision.Type.POLICY_CHANGE, data.getLogName(),
+          ReadFailures.describeMissingRecords(data) + "; " + ReadFailures.describeMissingRecordsHolder(data));
     }
-    ConsumerCommands consumers = new ConsumerCommands(data, entry, actor);
-    data.runRemovals(() -> data.listHolders().stream().filter(consumer -> needsRecordsBelow(consumer, newOffset))
-        .forEach(consumer -> consumers.recordEviction(consumer, reason)));
-    setFloor(newOffset, actor, reason, new LeaderCommand.TrimSummary(previousOffset, newOffset, 0, Map.of()));
   }
 
-  private boolean needsRecordsBelow(ConsumerRecord consumer, long offset) {
-    return consumer.getCheckpointOffset() < offset || !consumer.snapshotKind().isEmpty()
-        && data.snapshots.findNewest(consumer.snapshotKind()).filter(newest -> newest.offset() >= offset).isEmpty();
+  /** Missing records are cut by the rules of any other cut, so no protected consumer loses its hold on the rest. */
+  void cutMissingRecords(String actor) {
+    if (canCutMissingRecords(data)) {
+      long endOffset = data.getReadableOffset();
+      cutMissingRecords(actor, consumer -> data.isEvictableBelow(consumer, endOffset));
+    }
+  }
+
+  /** Evicts the holders that {@code isEvicted} selects, which must include all that prevent the cut. */
+  void cutMissingRecords(String actor, Predicate<ConsumerRecord> isEvicted) {
+    String reason = ReadFailures.describeMissingRecords(data);
+    long endOffset = data.getReadableOffset();
+    ConsumerCommands consumers = new ConsumerCommands(data, entry, actor);
+    data.runRemovals(() -> data.listHolders().stream().filter(isEvicted).toList()
+        .forEach(consumer -> consumers.recordEviction(consumer, reason)));
+    moveFloor(endOffset, actor, reason, new LeaderCommand.TrimSummary(data.floorOffset, endOffset, 0, Map.of()));
+  }
+
+  static boolean canCutMissingRecords(RetentionData data) {
+    long endOffset = data.getReadableOffset();
+    return endOffset > data.floorOffset
+        && data.computeSafeLimit(consumer -> data.isEvictableBelow(consumer, endOffset)) >= endOffset;
+  }
+
+  private void addPositionSnapshot(long offset) {
+    if (data.hasPositionPolicy()) {
+      data.snapshots.addSnapshot(new SnapshotInfo(entry.index(), SnapshotInfo.Form.POSITION,
+          SnapshotCatalog.POSITION_KIND, offset, 0, "", "", entry.timeMillis(), DecisionWriter.SYSTEM_ACTOR));
+    }
   }
 
   private void moveFloor(long newOffset, String actor, String reason, LeaderCommand.TrimSummary summary) {
@@ -85,16 +107,8 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
     long safeLimit = Math.min(entry.firstOffset(), data.computeSafeLimit(_ -> false));
     checkInvariant(newOffset > previousOffset && newOffset <= safeLimit,
         "floor %s must rise and stay at or below the safe limit %s", newOffset, safeLimit);
-    setFloor(newOffset, actor, reason, summary);
-  }
-
-  private void setFloor(long newOffset, String actor, String reason, LeaderCommand.TrimSummary summary) {
-    long previousOffset = data.floorOffset;
     data.floorOffset = newOffset;
-    if (data.hasPositionPolicy()) {
-      data.snapshots.addSnapshot(new SnapshotInfo(entry.index(), SnapshotInfo.Form.POSITION,
-          SnapshotCatalog.POSITION_KIND, newOffset, 0, "", "", entry.timeMillis(), DecisionWriter.SYSTEM_ACTOR));
-    }
+    addPositionSnapshot(newOffset);
     data.removeObsoleteSnapshots();
     // An entry between the plan and this one may have changed the range, so the planned size is scaled to it.
     double fraction = (double) (newOffset - previousOffset) / Math.max(1, summary.toOffset() - summary.fromOffset());

@@ -4,6 +4,7 @@ import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.message.SnapshotResponse;
+import io.tidemark.protocol.model.ArchiveEndMark;
 import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LogSettings;
@@ -125,7 +126,7 @@ public sealed interface LeaderCommand {
 
   /**
    * Continues the archive in the instance {@code newEpoch}, if it is still at {@code previousIndex}. This and the next
-   * command need format 4.
+   * commands need format 4.
    *
    * @param pinKey the object that is to protect the inherited ones, or empty if there are none
    */
@@ -135,6 +136,14 @@ public sealed interface LeaderCommand {
   /** Gives up the archived entries below {@code intactOffset}, which the history before a fork has deleted. */
   @WireTag(233)
   record SkipDeletedRecords(long epoch, long intactOffset) implements UploadCommand {}
+
+  /** Forgets a mark that its store now has. */
+  @WireTag(234)
+  record RemoveEndMark(ArchiveEndMark mark) implements UploadCommand {}
+
+  /** Raises the floor to {@link ArchiveState#missingEndOffset}, if only evictable consumers prevent that. */
+  @WireTag(235)
+  record CutMissingRecords() implements UploadCommand {}
 
   /** The first entry of a term that may have followed a restore, which format 1 could not record. */
   record PossibleRestore(long index, long endOffset) {}

@@ -10,11 +10,13 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** A restore from an archive, which the first entry of the new log records as a decision. */
 public record PendingRestore(String actor, String reason) {
   private static final int MAX_FORMER_LOG_COUNT = 16;
+  private static final int MAX_LISTED_CONSUMER_COUNT = 10;
 
   /**
    * Turns the state after the entries under {@code roots} into the one with which the new log starts.
@@ -34,6 +36,7 @@ public record PendingRestore(String actor, String reason) {
     data.extraUploadBytes = 0;
     data.canGrow = false;
     data.deleted = false;
+    data.endMarks.clear();
   }
 
   /** Removes the decision pages below {@code intactPageIndex}, and returns how many decisions they held. */
@@ -58,24 +61,49 @@ public record PendingRestore(String actor, String reason) {
   }
 
   /**
-   * Raises the floor of the state that {@link #prepareState} has made to {@code floorOffset}, the archive's.
+   * Records that the archive lacks the records below {@code endOffset}, and raises the floor to there if it may.
    *
    * @param tail the end of the restored entries
-   * @throws IllegalArgumentException if no restored snapshot covers {@code floorOffset}
    */
-  public void raiseFloor(RetentionState state, LogTail tail, long floorOffset, long timeMillis) {
+  public void recordMissingRecords(RetentionState state, LogTail tail, long endOffset, long timeMillis) {
+    RetentionData data = state.getData();
+    if (endOffset > data.floorOffset) {
+      data.archive = data.archive.map(archive -> archive.withDeletedPrefix(data.floorOffset, endOffset, true, 0));
+      new FloorCommands(data, EntryHeader.createAfter(tail, timeMillis)).recordMissingRecords(actor);
+      data.invalidateCaches();
+    }
+  }
+
+  /**
+   * Like {@link #recordMissingRecords}, but throws {@link IllegalArgumentException} unless the floor can be raised.
+   *
+   * @param evictsProtected whether the operator has permitted the eviction of protected consumers
+   */
+  public void raiseFloor(RetentionState state, LogTail tail, long floorOffset, boolean evictsProtected,
+      long timeMillis) {
     RetentionData data = state.getData();
     if (floorOffset <= data.floorOffset) {
       return;
     }
-    new FloorCommands(data, EntryHeader.createAfter(tail, timeMillis)).skipDeletedRecords(floorOffset, actor,
-        "the log was restored to offset " + tail.getEndOffset() + ", and its archive was later cut at " + floorOffset);
-    data.invalidateCaches();
-    if (data.listLimits().stream().anyMatch(limit -> limit.isSnapshot() && !limit.exists())) {
-      throw new IllegalArgumentException("at offset " + tail.getEndOffset() + ", log '" + data.getLogName()
-          + "' had no snapshot that covers the records below its archive's floor " + floorOffset
-          + "; restore it to a later offset");
+    Predicate<ConsumerRecord> isEvicted = consumer -> consumer.getCheckpointOffset() < floorOffset
+        || !consumer.snapshotKind().isEmpty() && data.snapshots.findNewest(consumer.snapshotKind())
+            .filter(newest -> newest.offset() >= floorOffset).isEmpty();
+    String subject = "at offset " + tail.getEndOffset() + ", log '" + data.getLogName() + "' had ";
+    if (data.computeSafeLimit(isEvicted) < floorOffset) {
+      throw new IllegalArgumentException(subject + "no snapshot that covers the records below its archive's floor "
+          + floorOffset + "; restore it to a later offset");
     }
+    List<String> protectedNames = data.listHolders().stream().filter(isEvicted)
+        .filter(consumer -> !consumer.evictable()).map(ConsumerRecord::name).toList();
+    if (!protectedNames.isEmpty() && !evictsProtected) {
+      throw new IllegalArgumentException(subject + protectedNames.size() + " protected consumer(s) that needed records "
+          + "below its archive's floor " + floorOffset + ", including "
+          + String.join(", ", protectedNames.stream().limit(MAX_LISTED_CONSUMER_COUNT).toList())
+          + "; restore it to a later offset, or pass --force to evict them");
+    }
+    data.archive = data.archive.map(archive -> archive.withDeletedPrefix(data.floorOffset, floorOffset, true, 0));
+    new FloorCommands(data, EntryHeader.createAfter(tail, timeMillis)).cutMissingRecords(actor, isEvicted);
+    data.invalidateCaches();
   }
 
   public static List<Long> listFormerLogIds(RetentionState state) {

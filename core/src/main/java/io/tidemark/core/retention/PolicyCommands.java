@@ -102,6 +102,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     new DecisionWriter(data, entry, validateText("actor", command.actor())).addDecision(Decision.Type.LOG_DELETION,
         validateText("log name", command.logName()), validateText("reason", command.reason()));
+    command.endMarks().forEach(new ArchiveCommands(data, entry)::addEndMark);
     return Response.DONE;
   }
 

@@ -5,6 +5,7 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.MissingRange;
+import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Locale;
@@ -23,9 +24,39 @@ final class ReadFailures {
     if (consumer != null && !consumer.isRegistered()) {
       return Optional.of(createEvicted(data, consumer));
     }
-    return offset >= 0 && offset < data.floorOffset
-        ? Optional.of(createBelowFloor(data, offset, consumer == null ? "" : consumer.snapshotKind()))
-        : Optional.empty();
+    if (offset < 0 || offset >= data.getReadableOffset()) {
+      return Optional.empty();
+    }
+    String kind = consumer == null ? "" : consumer.snapshotKind();
+    return Optional
+        .of(offset < data.floorOffset ? createBelowFloor(data, offset, kind) : createMissing(data, offset, kind));
+  }
+
+  static String describeMissingRecords(RetentionData data) {
+    return "offsets [" + data.floorOffset + ", " + data.getReadableOffset() + ") of log '" + data.getLogName()
+        + "' were deleted from its archive by a cut that a restore has undone";
+  }
+
+  static String describeMissingRecordsHolder(RetentionData data) {
+    long endOffset = data.getReadableOffset();
+    return data.listLimits().stream().filter(limit -> limit.offset() < endOffset
+        && limit.type() != RetentionExplanation.Type.EVICTABLE_CONSUMER).findFirst()
+        .map(limit -> "the floor is held by " + data.describeLimit(limit) + (limit.isConsumer()
+            ? "; evict that consumer, or move its checkpoint to "
+            : "; publish a snapshot at offset ") + endOffset + " or later")
+        .orElse("the floor is about to pass them");
+  }
+
+  /** {@link ErrorCode#BELOW_FLOOR} always names a snapshot, so without one the failure is that of a lost object. */
+  private static Failure createMissing(RetentionData data, long offset, String kind) {
+    long endOffset = data.getReadableOffset();
+    Optional<MissingRange> range = data.snapshots.findRestorable(kind, snapshot -> snapshot.offset() >= endOffset)
+        .map(snapshot -> new MissingRange(offset, endOffset, Optional.of(snapshot),
+            kind.isEmpty() || snapshot.kind().equals(kind), 0));
+    return new Failure(range.isPresent() ? ErrorCode.BELOW_FLOOR : ErrorCode.CORRUPT_DATA,
+        describeMissingRecords(data) + range.map(found -> "; " + describeRecovery(found, kind)).orElse("") + "; "
+            + describeMissingRecordsHolder(data),
+        0, range).toConclusive();
   }
 
   /** Returns the evicted consumers and shards, and the consumers whose shards are all evicted. */

@@ -9,6 +9,7 @@ import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.model.ArchiveEndMark;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -45,7 +46,7 @@ final class RetentionData {
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
       long extraUploadBytes, boolean unusedFlag, long epochBase, Optional<ArchiveState> archive,
       Optional<PendingRestore> pendingRestore, ConsumerDeclarations.Image declarations,
-      Optional<KafkaReads.Image> kafkaReads, List<Long> formerLogIds) {}
+      Optional<KafkaReads.Image> kafkaReads, List<Long> formerLogIds, List<ArchiveEndMark> endMarks) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -58,6 +59,8 @@ final class RetentionData {
   final Map<String, Long> restoredEndOffsetsByName;
   /** The last uploads that ended without a snapshot, oldest first; empty in format 1. */
   final SequencedSet<Long> abortedUploadIds;
+  /** The marks that their stores may lack, oldest first; empty before format 4. */
+  final SequencedSet<ArchiveEndMark> endMarks;
   final ConsumerDeclarations declarations;
   final KafkaReads kafkaReads;
   final SnapshotCatalog snapshots;
@@ -106,6 +109,7 @@ final class RetentionData {
     archive = image.archive();
     pendingRestore = image.pendingRestore();
     formerLogIds = image.formerLogIds();
+    endMarks = new LinkedHashSet<>(image.endMarks());
     budget = pendingRestore.isPresent()
         ? new Budget(descriptor.initialBudgetBytes(), descriptor.initialSettings())
         : new Budget(image.budgetBytes(), image.settings());
@@ -125,7 +129,7 @@ final class RetentionData {
             FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0,
             Optional.of(ArchiveState.createEmpty(0, descriptor.firstOffset()))
                 .filter(_ -> !descriptor.initialSettings().archiveUri().isEmpty()),
-            Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty(), List.of()));
+            Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty(), List.of(), List.of()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -137,7 +141,7 @@ final class RetentionData {
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
         new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore,
-        declarations.createImage(), kafkaReads.createImage(), formerLogIds);
+        declarations.createImage(), kafkaReads.createImage(), formerLogIds, List.copyOf(endMarks));
     return () -> CODEC.encode(image);
   }
 
@@ -321,6 +325,19 @@ final class RetentionData {
     return endBytePosition
         - SegmentOverhead.getChargedPosition(segments, segments.findSegment(Math.max(offset, getLocalFloorOffset())))
         + getBlobBytes();
+  }
+
+  /** Returns the floor, or the end of the missing records above it. */
+  long getReadableOffset() {
+    return archive.isPresent() ? Math.max(floorOffset, archive.get().missingEndOffset()) : floorOffset;
+  }
+
+  /** Returns the mark that is due if the log leaves its archive now. */
+  Optional<ArchiveEndMark> findEndMark() {
+    String uri = budget.settings().archiveUri();
+    return archive.filter(state -> state.storeId() != 0 && !uri.isEmpty()).map(
+        state -> new ArchiveEndMark(uri, state.storeId(), getLogName(), descriptor.logId(), state.epoch(), generationId,
+            0));
   }
 
   long getLocalFloorOffset() {

@@ -1,6 +1,7 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.ArchiveEndMark;
 import io.tidemark.protocol.model.ArchiveRef;
 import java.util.List;
 
@@ -53,4 +54,8 @@ public final class ArchiveMessage {
   /** {@code hostId} outlasts reboots and restores of the data directory, and no copy of that directory has it. */
   @WireTag(233)
   public record HostDescribed(long hostId) implements Response {}
+
+  /** Answers {@link Query.CheckArchiveClosed} for a log of format 4 that has yet to store {@code endMarks}. */
+  @WireTag(235)
+  public record ArchiveClosed(List<ArchiveEndMark> endMarks) implements Response {}
 }

@@ -1,7 +1,9 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.ArchiveEndMark;
 import io.tidemark.protocol.model.KafkaReadSuspension;
+import java.util.List;
 import java.util.Map;
 
 /** Changes a log's floor, settings or budget, or records an operator's decision. */
@@ -29,9 +31,14 @@ public sealed interface PolicyCommand extends Command.RetentionCommand {
   @WireTag(148)
   record ResumeKafkaReads(long suspensionId) implements PolicyCommand {}
 
-  /** Keeps the decision of a deleted log in the metadata log. Needs format 2. Answered with {@link Response.Done}. */
+  /**
+   * Keeps the decision of a deleted log in the metadata log. Needs format 2. Answered with {@link Response.Done}.
+   *
+   * @param endMarks those that the deleted log could not store; they need format 4
+   */
   @WireTag(40)
-  record RecordLogDeletion(String logName, String actor, String reason) implements PolicyCommand {}
+  record RecordLogDeletion(String logName, String actor, String reason,
+      List<ArchiveEndMark> endMarks) implements PolicyCommand {}
 
   /**
    * Sets the log's byte budget, as the controller divided it. Answered with {@link Response.Settings}.

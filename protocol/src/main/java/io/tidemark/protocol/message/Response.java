@@ -20,7 +20,7 @@ public sealed interface Response extends Message
     StatusResponse, Response.Done, Response.ClusterDescription, Response.LogLocation, Response.LogList,
     Response.SessionDeleted, Response.Offsets, Response.Settings, Response.Eviction, Response.Trimmed,
     Response.NodeList, Response.MoveList, ArchiveMessage.Uploaded, ArchiveMessage.StoreMarkers,
-    ArchiveMessage.HostDescribed {
+    ArchiveMessage.HostDescribed, ArchiveMessage.ArchiveClosed {
   Done DONE = new Done();
 
   @WireTag(101)

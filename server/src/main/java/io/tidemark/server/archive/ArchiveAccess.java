@@ -10,9 +10,11 @@ import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.ArchiveState;
+import io.tidemark.core.retention.ArchiveView;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
@@ -77,7 +79,13 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
             Limits.ARCHIVE_WAIT + "its deletion has begun, and waits for the last upload to its archive; to give that "
                 + "up, run 'log update' with --set archive-uri="
                 + (state.problem().isEmpty() ? "" : ". Uploads fail: " + state.problem())))
-        .orElse(Response.DONE);
+        .orElseGet(() -> getView().getEndMarks().isEmpty() ? Response.DONE
+            : new ArchiveMessage.ArchiveClosed(
+                getView().getEndMarks().stream().map(mark -> mark.withHostId(resources.getHostId())).toList()));
+  }
+
+  ArchiveView getView() {
+    return new ArchiveView(replica.getState());
   }
 
   Optional<ArchiveState> findState() {
@@ -93,7 +101,7 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
   <T> void runOnTree(Function<ArchiveTree, CompletableFuture<T>> operation, Consumer<T> onSuccess,
       Consumer<Failure> onFailure) {
     List<ArchiveRef> roots = findState().orElseThrow().roots();
-    long floorOffset = replica.getState().getFloor().offset();
+    long floorOffset = getView().getReadableOffset();
     runOnStore(replica.getState().getSettings().archiveUri(),
         store -> operation.apply(new ArchiveTree(store, resources.getCache(), roots)), onSuccess,
         failure -> confirmDamage(failure, floorOffset, onFailure));
@@ -106,7 +114,7 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
       return;
     }
     replica.getRaft().addReadBarrier(hasPassed -> replica.scheduleTask(0,
-        () -> onFailure.accept(hasPassed && replica.getState().getFloor().offset() == floorOffset
+        () -> onFailure.accept(hasPassed && getView().getReadableOffset() == floorOffset
             ? failure
             : Failure.of(ErrorCode.REPLICA_UNAVAILABLE, failure.message() + "; a later cut may have deleted it"))));
   }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** During one leadership, moves the floor by {@code archive-retain}, and has unreachable objects deleted. */
+/** During one leadership, cuts expired and missing records, and has unreachable objects deleted. */
 final class ArchiveCleaner {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCleaner.class);
 
@@ -28,6 +28,7 @@ final class ArchiveCleaner {
   private static final int RETAIN_CHECK_DIVISOR = 16;
   private static final long MIN_RETAIN_CHECK_MILLIS = 1_000;
   private static final long MAX_RETAIN_CHECK_MILLIS = 3_600_000;
+  private static final long MISSING_RECORDS_CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final ArchiveAccess archive;
   private final ReplicaAccess replica;
@@ -39,6 +40,7 @@ final class ArchiveCleaner {
   private @Nullable String unsweptManifestName;
   private boolean sweeping;
   private long sweepNanos;
+  private long missingRecordsCheckNanos;
   private OptionalLong retainCheckNanos = OptionalLong.empty();
 
   ArchiveCleaner(ArchiveAccess archive, BooleanSupplier isCurrent) {
@@ -47,6 +49,7 @@ final class ArchiveCleaner {
     replica = archive.replica();
     startIndex = archive.findState().orElseThrow().archived().index();
     sweepNanos = replica.getNanoTime();
+    missingRecordsCheckNanos = sweepNanos;
   }
 
   void onCommit(String manifestName) {
@@ -54,7 +57,7 @@ final class ArchiveCleaner {
   }
 
   OptionalLong getDeadlineNanos() {
-    return Deadlines.findEarliest(getSweepDeadline(), getRetainDeadline());
+    return Deadlines.findEarliest(getSweepDeadline(), getRetainDeadline(), getMissingRecordsDeadline());
   }
 
   void runDueWork() {
@@ -64,6 +67,17 @@ final class ArchiveCleaner {
     if (Deadlines.isDue(getRetainDeadline(), replica.getNanoTime())) {
       expireRecords();
     }
+    if (Deadlines.isDue(getMissingRecordsDeadline(), replica.getNanoTime())) {
+      missingRecordsCheckNanos = replica.getNanoTime();
+      if (archive.getView().canCutMissingRecords()) {
+        proposeCut(new LeaderCommand.CutMissingRecords());
+      }
+    }
+  }
+
+  private OptionalLong getMissingRecordsDeadline() {
+    return Deadlines.createIf(archive.getView().getReadableOffset() > replica.getState().getFloor().offset(),
+        missingRecordsCheckNanos + MISSING_RECORDS_CHECK_NANOS);
   }
 
   private OptionalLong getSweepDeadline() {
@@ -108,7 +122,7 @@ final class ArchiveCleaner {
     retainCheckNanos = OptionalLong.of(replica.getNanoTime());
     LogSettings settings = replica.getState().getSettings();
     long minTimeMillis = replica.context().replica().getTimeMillis() - settings.archiveRetainMillis();
-    long floorOffset = replica.getState().getFloor().offset();
+    long floorOffset = archive.getView().getReadableOffset();
     long archivedOffset = archive.findState().orElseThrow().archived().offset();
     archive.runOnTree(
         tree -> tree.findBlock(range -> range.endOffset() > floorOffset && range.maxTimeMillis() >= minTimeMillis),
@@ -117,11 +131,14 @@ final class ArchiveCleaner {
           RetentionState state = replica.getState();
           if (isCurrent.getAsBoolean()
               && Math.min(toOffset, state.getHeldOffsets().getFirst()) > state.getFloor().offset()) {
-            new PolicyInheritance(replica).inheritPolicy(problem -> problem.ifPresentOrElse(
-                failure -> LOGGER.warn("archive-retain waits for the next attempt: {}", failure.message()),
-                () -> replica.proposeCommand(new LeaderCommand.ExpireArchive(toOffset, settings.archiveRetainMillis()),
-                    _ -> {})));
+            proposeCut(new LeaderCommand.ExpireArchive(toOffset, settings.archiveRetainMillis()));
           }
         }, failure -> LOGGER.warn("archive-retain is not applied until the next attempt: {}", failure.message()));
+  }
+
+  private void proposeCut(LeaderCommand command) {
+    new PolicyInheritance(replica).inheritPolicy(problem -> problem.ifPresentOrElse(
+        failure -> LOGGER.warn("A cut of archived records waits for the next attempt: {}", failure.message()),
+        () -> replica.proposeCommand(command, _ -> {})));
   }
 }

@@ -46,6 +46,9 @@ final class ArchiveCoordinator {
   /** Failures are recorded in the log once no commit has succeeded for this long. */
   private static final long PROBLEM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** A call to a store that hangs fails much later than this. */
+  private static final long STALL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   private final ArchiveAccess archive;
   private final ReplicaAccess replica;
   private final Leader leader;
@@ -66,6 +69,8 @@ final class ArchiveCoordinator {
   /** An index at or after the deletion of the log, or {@link Long#MAX_VALUE}. */
   private long deletionIndex = Long.MAX_VALUE;
   private long intervalStartNanos;
+  /** When the last commit completed, or when there was last nothing to upload. */
+  private long progressNanos;
   private long manifestCount;
 
   /** Whether a majority of the voters has read the store's marker during this leadership. */
@@ -98,6 +103,7 @@ final class ArchiveCoordinator {
     intervalStartNanos = replica.getNanoTime() - getIntervalNanos();
     commitRetryNanos = replica.getNanoTime();
     grantCheckNanos = replica.getNanoTime();
+    progressNanos = replica.getNanoTime();
   }
 
   /** Returns false once the leadership or the archive has ended. */
@@ -131,6 +137,11 @@ final class ArchiveCoordinator {
   void continueUploads() {
     if (!isCurrent()) {
       return;
+    }
+    if (instanceClaimed && entryTasks.isEmpty()) {
+      progressNanos = replica.getNanoTime();
+    } else if (replica.getNanoTime() - progressNanos > STALL_DELAY_NANOS) {
+      probeAfterFailure();
     }
     boolean canCommit = !committing && replica.getNanoTime() - commitRetryNanos >= 0;
     if (!instanceClaimed) {
@@ -184,7 +195,7 @@ final class ArchiveCoordinator {
     continueUploads();
   }
 
-  /** The probe moves the leadership if this node is the reason why uploads fail. */
+  /** The probe moves the leadership if this node is the reason why uploads fail or stall. */
   private void probeAfterFailure() {
     if (storeConfirmed && !probingAfterFailure) {
       probingAfterFailure = true;
@@ -285,8 +296,8 @@ final class ArchiveCoordinator {
     List<Long> snapshotIds = listPlannedSnapshots().stream().map(SnapshotInfo::snapshotId).toList();
     boolean closes = objects.getLast().range().lastIndex() >= deletionIndex;
     var manifest = new Manifest(keys, replica.context().descriptor(), index.roots(),
-        replica.getState().getFloor().offset(), snapshotIds, replica.context().replica().getTimeMillis(), access,
-        closes, claim.describeWriter());
+        archive.getView().getReadableOffset(), snapshotIds, replica.context().replica().getTimeMillis(), access,
+        closes, claim.describeWriter(), state.missingEndOffset());
     String manifestName = ArchiveKeys.formatName(term, ++manifestCount);
     var command = new LeaderCommand.CommitArchive(epoch, state.archived().index(), index.keptRootCount(),
         index.listAddedRoots(), snapshotIds, replica.getState().getDecisions().getNextPageIndex(), closes);
@@ -328,6 +339,7 @@ final class ArchiveCoordinator {
     }
     committing = false;
     commitFailureCount = 0;
+    progressNanos = replica.getNanoTime();
     firstFailureNanos = OptionalLong.empty();
     problemReported = false;
     ArchiveState state = archive.findState().orElseThrow();

@@ -14,11 +14,13 @@ import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
+import io.tidemark.server.lookup.AppendTimeLookup;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaAccess;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -36,16 +38,31 @@ public record ArchiveLookups(ArchiveAccess archive) {
   }
 
   /** Responds with the first offset that was appended at or after {@code timeMillis}. */
-  public void findOffset(long timeMillis, Responder responder, Runnable searchLocally) {
-    LogTail storedStart = archive.replica().getRaft().getSegments().getFirstStart();
-    if (timeMillis > storedStart.timeMillis()) {
-      searchLocally.run();
-      return;
-    }
+  public void findOffset(long timeMillis, Responder responder) {
+    AppendTimeLookup.findOffset(archive.replica().context(), timeMillis, responder,
+        new AppendTimeLookup.OlderEntries() {
+          @Override
+          public void readEntry(long offset, Consumer<Optional<Entry>> onRead) {
+            if (archive.findState().isEmpty() || offset < archive.getView().getReadableOffset()) {
+              onRead.accept(Optional.empty());
+            } else {
+              archive.readEntries(offset, 0, entries -> onRead.accept(entries.stream().findFirst()),
+                  responder::respond);
+            }
+          }
+
+          @Override
+          public void searchEntries(long firstIndex, Runnable searchLocally) {
+            searchAppendTimes(timeMillis, firstIndex, responder, searchLocally);
+          }
+        });
+  }
+
+  private void searchAppendTimes(long timeMillis, long firstIndex, Responder responder, Runnable searchLocally) {
     ArchiveStart archiveStart = getArchiveStart();
-    searchArchive(range -> range.maxTimeMillis() >= timeMillis,
+    searchArchive(range -> range.maxTimeMillis() >= timeMillis && range.lastIndex() >= firstIndex,
         entry -> Optional.of(new ReadResponse.TimestampFound(entry.header().firstOffset(), entry.header().timeMillis()))
-            .filter(found -> found.timestamp() >= timeMillis),
+            .filter(found -> found.timestamp() >= timeMillis && entry.getIndex() >= firstIndex),
         (_, offset) -> CompletableFuture.completedFuture(archiveStart.followsCut() && offset == archiveStart.offset()),
         found -> new ReadResponse.OffsetFound(found.offset()), responder, searchLocally);
   }
@@ -89,7 +106,7 @@ public record ArchiveLookups(ArchiveAccess archive) {
       Function<ReadResponse.TimestampFound, Response> createResponse, Responder responder, Runnable searchLocally) {
     ReplicaAccess replica = archive.replica();
     LogTail storedStart = replica.getRaft().getSegments().getFirstStart();
-    long floorOffset = replica.getState().getFloor().offset();
+    long floorOffset = archive.getView().getReadableOffset();
     if (archive.findState().isEmpty() || storedStart.getEndOffset() <= floorOffset) {
       searchLocally.run();
       return;

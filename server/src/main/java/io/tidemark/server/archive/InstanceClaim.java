@@ -7,6 +7,7 @@ import io.tidemark.archive.InheritedObjects;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.ManifestWriter;
 import io.tidemark.archive.Pins;
+import io.tidemark.archive.RestorePoint;
 import io.tidemark.archive.Retirement;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.retention.ArchiveState;
@@ -73,7 +74,7 @@ final class InstanceClaim {
           if (isRetired) {
             forkInstance("it is retired");
           } else {
-            inspectOtherInstances(!getState().pinKey().isEmpty());
+            requireCurrentStore(0, () -> inspectOtherInstances(!getState().pinKey().isEmpty()));
           }
         }, onFailure)), failure -> onUnreadableManifest(failure, getGenerationId() == 0));
   }
@@ -109,11 +110,29 @@ final class InstanceClaim {
     if (newest.roots().equals(state.roots()) || isSameGeneration && lastIndex < state.archived().index()) {
       // An older manifest of this generation shows an older copy of the store, which each upload then reports.
       checkHosts(newest);
-    } else if (lastIndex > replica.getVisibleTail().getIndex() || lastIndex <= state.archived().index()) {
+    } else if (lastIndex < state.archived().index()) {
+      requireCurrentStore(newest.floorOffset(), () -> forkInstance("another history has written to it"));
+    } else if (lastIndex > replica.getVisibleTail().getIndex() || lastIndex == state.archived().index()) {
       forkInstance("another history has written to it");
     } else {
       compareLastEntry(newest, isSameGeneration);
     }
+  }
+
+  /**
+   * Runs {@code next} unless the store is an older copy, which lacks both the instance's last manifest and its last
+   * root. Another history deletes that root only after a cut, which {@code manifestFloorOffset} would show.
+   */
+  private void requireCurrentStore(long manifestFloorOffset, Runnable next) {
+    ArchiveState state = getState();
+    if (state.roots().isEmpty() || !state.roots().getLast().slice().key().startsWith(keys.getEntryDirectory())
+        || manifestFloorOffset >= state.archived().offset()
+            && manifestFloorOffset > archive.getView().getReadableOffset()) {
+      next.run();
+      return;
+    }
+    runOnTree(ArchiveTree::checkStore, _ -> next.run(),
+        failure -> fail(failure.message() + "; the store may be an older copy of the archive"));
   }
 
   /** An earlier leader may have stored a manifest without committing it. */
@@ -191,13 +210,26 @@ final class InstanceClaim {
 
   private void reconcileFloor(List<Manifest> others) {
     long firstOffset = replica.getState().getFirstOffset();
-    long highestFloorOffset = others.stream().filter(other -> other.descriptor().firstOffset() == firstOffset)
-        .mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
-    long floorOffset = replica.getState().getFloor().offset();
+    List<Manifest> related = others.stream().filter(other -> other.descriptor().firstOffset() == firstOffset).toList();
+    long highestFloorOffset = related.stream().mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
+    long floorOffset = archive.getView().getReadableOffset();
+    long sweptOffset = computeSweptOffset(related);
     runOnTree(tree -> Retirement.findHighestFloor(tree.store(), keys.logName(), firstOffset).thenCompose(
         retiredOffset -> InheritedObjects.findIntactOffset(tree, floorOffset,
-            Math.max(highestFloorOffset, retiredOffset))),
+            Math.max(highestFloorOffset, retiredOffset), sweptOffset)),
         found -> found.ifPresentOrElse(this::skipDeletedRecords, onClaimed), onFailure);
+  }
+
+  /**
+   * Returns the floor of a sweep that may have listed the pins before this fork's was stored, and may still delete. It
+   * is one of the source, or of a successor if the source is retired. None runs if this log's hosts wrote it.
+   */
+  private long computeSweptOffset(List<Manifest> related) {
+    ArchiveKeys source = RestorePoint.parseSource(getState().pinKey()).orElseThrow();
+    boolean isRetired = related.stream().noneMatch(other -> other.keys().equals(source));
+    return related.stream()
+        .filter(other -> (isRetired || other.keys().equals(source)) && !hosts.includesWriterOf(other))
+        .mapToLong(Manifest::floorOffset).max().orElse(0);
   }
 
   /** A later partition must know every consumer of the log before it evicts them. */

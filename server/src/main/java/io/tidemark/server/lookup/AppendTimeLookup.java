@@ -30,6 +30,15 @@ import java.util.function.Consumer;
 public final class AppendTimeLookup {
   private static final long TOLERANCE_MILLIS = 5_000;
 
+  /** The entries below a replica's segments, which an archive may have. It responds itself if it fails. */
+  public interface OlderEntries {
+    /** Calls back with the entry that holds {@code offset}; empty if that is cut. */
+    void readEntry(long offset, Consumer<Optional<Entry>> onRead);
+
+    /** Responds with the first match from {@code firstIndex} on, or runs {@code searchLocally} if there is none. */
+    void searchEntries(long firstIndex, Runnable searchLocally);
+  }
+
   /** The times that the leader and the producer gave to a batch. */
   private record BatchTimes(long appendMillis, long timestamp) {
     boolean isProducerAhead() {
@@ -46,11 +55,13 @@ public final class AppendTimeLookup {
   private final long logFirstOffset;
   private final long timeMillis;
   private final Responder responder;
+  private final OlderEntries olderEntries;
   private final List<ClockSteps.Step> steps;
   private final LogTail storedStart;
   private final LogTail visible;
 
-  private AppendTimeLookup(ReplicaContext context, long timeMillis, Responder responder) {
+  private AppendTimeLookup(ReplicaContext context, long timeMillis, Responder responder, OlderEntries olderEntries) {
+    this.olderEntries = olderEntries;
     this.timeMillis = timeMillis;
     this.responder = responder;
     replica = context.replica();
@@ -68,8 +79,9 @@ public final class AppendTimeLookup {
   }
 
   /** Responds with the first offset that was appended at or after {@code timeMillis}. */
-  public static void findOffset(ReplicaContext context, long timeMillis, Responder responder) {
-    AppendTimeLookup lookup = new AppendTimeLookup(context, timeMillis, responder);
+  public static void findOffset(ReplicaContext context, long timeMillis, Responder responder,
+      OlderEntries olderEntries) {
+    AppendTimeLookup lookup = new AppendTimeLookup(context, timeMillis, responder, olderEntries);
     lookup.findLastCorrection(lookup.steps.size());
   }
 
@@ -80,8 +92,7 @@ public final class AppendTimeLookup {
       return;
     }
     ClockSteps.Step step = steps.get(stepCount - 1);
-    long nextOffset = Math.max(step.offset(), storedStart.getEndOffset());
-    readBatchTimes(step.offset() - 1, previous -> readBatchTimes(nextOffset, next -> {
+    readBatchTimes(step.offset() - 1, previous -> readTimesAfter(step, next -> {
       if (isCorrection(step, previous, next)) {
         searchAfterSteps(stepCount);
       } else {
@@ -104,22 +115,49 @@ public final class AppendTimeLookup {
         && step.maxTimestamp() < timeMillis && previous.filter(batch -> batch.timestamp() >= timeMillis).isEmpty();
   }
 
-  /** Calls back with the times of the batch that holds {@code offset}; empty if that is not stored. */
-  private void readBatchTimes(long offset, Consumer<Optional<BatchTimes>> onRead) {
-    if (offset < storedStart.getEndOffset() || offset >= visible.getEndOffset()) {
-      onRead.accept(Optional.empty());
-      return;
-    }
-    readEntry(new ReadTarget(ReadTarget.Key.OFFSET, offset), entry -> {
-      ByteBuf batches = DataEntries.retainBatches(entry, offset);
-      long timestamp = ProducerHeader.readHeader(batches, 0).maxTimestamp();
-      batches.release();
-      onRead.accept(Optional.of(new BatchTimes(entry.header().timeMillis(), timestamp)));
+  /** If the batch that follows {@code step} is cut, the first one of the segments stands in for it. */
+  private void readTimesAfter(ClockSteps.Step step, Consumer<Optional<BatchTimes>> onRead) {
+    readBatchTimes(step.offset(), times -> {
+      if (times.isEmpty() && step.offset() < storedStart.getEndOffset()) {
+        readBatchTimes(storedStart.getEndOffset(), onRead);
+      } else {
+        onRead.accept(times);
+      }
     });
   }
 
-  /** Searches the first range between steps that reaches the time, ignoring those before step {@code stepCount}. */
+  /** Calls back with the times of the batch that holds {@code offset}; empty if that is not stored. */
+  private void readBatchTimes(long offset, Consumer<Optional<BatchTimes>> onRead) {
+    if (offset >= visible.getEndOffset()) {
+      onRead.accept(Optional.empty());
+    } else if (offset < storedStart.getEndOffset()) {
+      olderEntries.readEntry(offset, entry -> onRead.accept(entry.map(found -> extractTimes(found, offset))));
+    } else {
+      readEntry(new ReadTarget(ReadTarget.Key.OFFSET, offset),
+          entry -> onRead.accept(Optional.of(extractTimes(entry, offset))));
+    }
+  }
+
+  private static BatchTimes extractTimes(Entry entry, long offset) {
+    ByteBuf batches = DataEntries.retainBatches(entry, offset);
+    long timestamp = ProducerHeader.readHeader(batches, 0).maxTimestamp();
+    batches.release();
+    return new BatchTimes(entry.header().timeMillis(), timestamp);
+  }
+
+  /** Searches the entries after the first {@code stepCount} steps. Those below the segments come first. */
   private void searchAfterSteps(int stepCount) {
+    long firstIndex = stepCount == 0 ? 0 : steps.get(stepCount - 1).index();
+    if (firstIndex <= storedStart.getIndex() && (timeMillis <= storedStart.timeMillis() || steps.stream()
+        .skip(stepCount).anyMatch(step -> step.index() <= storedStart.getIndex() && step.fromMillis() >= timeMillis))) {
+      olderEntries.searchEntries(firstIndex, () -> searchSegments(stepCount));
+    } else {
+      searchSegments(stepCount);
+    }
+  }
+
+  /** Searches the first range between steps that reaches the time, ignoring those before step {@code stepCount}. */
+  private void searchSegments(int stepCount) {
     long firstIndex = Math.max(storedStart.getIndex() + 1, stepCount == 0 ? 0 : steps.get(stepCount - 1).index());
     for (ClockSteps.Step step : steps.subList(stepCount, steps.size())) {
       if (step.fromMillis() >= timeMillis) {

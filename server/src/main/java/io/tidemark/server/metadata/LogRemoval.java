@@ -9,12 +9,14 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
+import io.tidemark.protocol.model.ArchiveEndMark;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.server.catalog.Catalog;
@@ -26,6 +28,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The second step of a deletion, which follows the log's own entry. The node that was asked takes it, and the
@@ -46,7 +49,10 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
         : 0;
     return ConcurrentCalls.callEach(partitions.stream().skip(1).toList(), later -> markDeleted(log, later))
         .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::awaitArchiveClosed))
-        .thenCompose(_ -> copyLastDecision(log))
+        .thenCompose(answers -> copyLastDecision(log, answers.stream().flatMap(Optional::stream)
+            .flatMap(answer -> answer instanceof ArchiveMessage.ArchiveClosed closed ? closed.endMarks().stream()
+                : Stream.empty())
+            .toList()))
         .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::readEndOffset))
         .thenCompose(endOffsets -> metadataLog.appendRecord(
             new CatalogRecord.LogDeleted(log.getLogId(), endOffsets.stream().reduce(minEndOffset, Math::max)),
@@ -116,14 +122,15 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
     return callUnlessLost(log, location -> client.queryLog(location, query, LogAdministration.STEP_TIMEOUT));
   }
 
-  private CompletableFuture<Response> copyLastDecision(LogMetadata log) {
+  private CompletableFuture<Response> copyLastDecision(LogMetadata log, List<ArchiveEndMark> endMarks) {
     if (metadataLog.getCatalog().getFormatVersion() < FormatVersion.V2) {
       return CompletableFuture.completedFuture(Response.DONE);
     }
     return queryUnlessLost(log, new Query.FindDecision(Long.MAX_VALUE))
         .thenCompose(answer -> answer.orElse(Response.DONE) instanceof RetentionResponse.DecisionList list
             ? recordDecision(Partitions.getLogName(log.getName()), list.decisions().stream().findFirst().orElseThrow(
-                () -> new IllegalArgumentException("log '" + log.getName() + "' has not committed its deletion")))
+                () -> new IllegalArgumentException("log '" + log.getName() + "' has not committed its deletion")),
+                endMarks)
             : CompletableFuture.completedFuture(Response.DONE));
   }
 
@@ -135,10 +142,11 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
                 .orElse(log.descriptor().firstOffset() + Catalog.LOST_RECORD_COUNT));
   }
 
-  private CompletableFuture<Response> recordDecision(String logName, Decision decision) {
+  private CompletableFuture<Response> recordDecision(String logName, Decision decision, List<ArchiveEndMark> endMarks) {
     var command =
         new PolicyCommand.RecordLogDeletion(logName, decision.actor(), decision.reason() + " with the floor at "
-            + decision.floorOffset() + ", by decision " + decision.decisionId() + " with hash " + decision.hash());
+            + decision.floorOffset() + ", by decision " + decision.decisionId() + " with hash " + decision.hash(),
+            endMarks);
     // Every node derives the same token, so the decision is recorded once.
     long token = HexFormat.fromHexDigitsToLong(decision.hash(), 0, 2 * Long.BYTES) | 1;
     return client.callLeader(metadataLog.getLocation(),

@@ -267,7 +267,9 @@ final class BacklogCursor implements SubscriptionListener {
 
   @Override
   public void onFailure(TidemarkException exception) {
-    if (exception.getCode() == ErrorCode.CORRUPT_DATA) {
+    // A conclusive BELOW_FLOOR concerns missing records above the floor, of which the proxy knows nothing.
+    if (exception.getCode() == ErrorCode.CORRUPT_DATA
+        || exception.getCode() == ErrorCode.BELOW_FLOOR && exception.getFailure().conclusive()) {
       reportFailure(exception.getFailure());
     } else {
       closeSubscription();

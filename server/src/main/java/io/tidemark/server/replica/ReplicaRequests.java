@@ -29,7 +29,6 @@ import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.server.archive.ArchiveAccess;
 import io.tidemark.server.archive.ArchiveLookups;
-import io.tidemark.server.lookup.AppendTimeLookup;
 import io.tidemark.server.lookup.TimestampLookups;
 import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.runtime.Responder;
@@ -178,8 +177,7 @@ final class ReplicaRequests {
               .respond(new Response.Offsets(watermarks.getLocalFloor().offset(), watermarks.getVisible().getOffset()));
       case Query.GetOffsets _ ->
           responder.respond(new Response.Offsets(watermarks.getFloor().offset(), watermarks.getVisible().getOffset()));
-      case Query.FindOffset find -> new ArchiveLookups(archive).findOffset(find.timeMillis(), responder,
-          () -> AppendTimeLookup.findOffset(context, find.timeMillis(), responder));
+      case Query.FindOffset find -> new ArchiveLookups(archive).findOffset(find.timeMillis(), responder);
       case Query.FindTimestamp find -> new ArchiveLookups(archive).findRecord(find.minTimestamp(), responder,
           () -> timestampLookups.findRecord(find.minTimestamp(), responder));
       case Query.CheckArchiveClosed _ -> responder.respond(archive.checkClosed());

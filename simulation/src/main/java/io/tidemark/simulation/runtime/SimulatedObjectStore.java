@@ -14,6 +14,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +25,8 @@ public final class SimulatedObjectStore {
   public static final String URI = "s3://archive/simulation";
 
   private static final long MAX_LATE_NANOS = 3_000_000_000L;
+  /** The timeout of a call to a real store. */
+  private static final Duration CALL_TIMEOUT = Duration.ofSeconds(90);
 
   /** A kind of request. */
   public enum Operation {
@@ -45,6 +48,8 @@ public final class SimulatedObjectStore {
   private int replacedRequestCount;
   private List<Integer> unmountedNodeIds = List.of();
   private List<Integer> readOnlyNodeIds = List.of();
+  private List<Integer> hungNodeIds = List.of();
+  private BiFunction<Operation, String, Duration> extraLatency = (_, _) -> Duration.ZERO;
 
   public SimulatedObjectStore(Scheduler scheduler, long seed) {
     this.scheduler = scheduler;
@@ -104,6 +109,16 @@ public final class SimulatedObjectStore {
   /** The writes of these nodes fail, without an effect. */
   public void setReadOnlyNodes(List<Integer> nodeIds) {
     readOnlyNodeIds = nodeIds;
+  }
+
+  /** The requests of these nodes fail after {@link #CALL_TIMEOUT}, without an effect. */
+  public void setHungNodes(List<Integer> nodeIds) {
+    hungNodeIds = nodeIds;
+  }
+
+  /** Adds a latency that depends on the operation and the key. */
+  public void setExtraLatency(BiFunction<Operation, String, Duration> latency) {
+    extraLatency = latency;
   }
 
   public NavigableMap<String, byte[]> getUnmountedObjects() {
@@ -177,9 +192,11 @@ public final class SimulatedObjectStore {
       }
       requestCounts.merge(operation, 1L, Long::sum);
       CompletableFuture<T> result = new CompletableFuture<>();
-      long latencyNanos = random.nextLong(minLatencyNanos, maxLatencyNanos + 1);
+      boolean isHung = hungNodeIds.contains(nodeId);
+      long latencyNanos = random.nextLong(minLatencyNanos, maxLatencyNanos + 1)
+          + (isHung ? CALL_TIMEOUT : extraLatency.apply(operation, key)).toNanos();
       boolean refused =
-          isRefused.test(operation, key) || operation == Operation.PUT && readOnlyNodeIds.contains(nodeId);
+          isHung || isRefused.test(operation, key) || operation == Operation.PUT && readOnlyNodeIds.contains(nodeId);
       if (refused || random.drawChance(failureProbability)) {
         if (!refused && random.drawChance(0.7)) {
           scheduler.schedule(random.nextBoolean() ? 0 : random.nextLong(MAX_LATE_NANOS), () -> {

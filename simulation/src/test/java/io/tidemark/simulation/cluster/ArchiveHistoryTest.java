@@ -6,26 +6,30 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
-import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.ManifestWriter;
 import io.tidemark.archive.Retirement;
+import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.retention.ArchiveView;
+import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import io.tidemark.storage.marker.NodeMarker;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archived log whose disks are restored or copied, so that it has two histories. */
@@ -116,7 +120,7 @@ class ArchiveHistoryTest extends ArchiveScenario {
   @ValueSource(ints = {3, 11})
   void restoredDisksGiveUpOnlyTheRecordsThatALaterCutHasDeleted(int cutOffset) {
     startWithLog(3);
-    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, true, "", ""));
     appendAndArchive("a", 8);
     backUpAllNodes();
     long localFloorOffset = findState().orElseThrow().getLocalFloor().offset();
@@ -303,36 +307,91 @@ class ArchiveHistoryTest extends ArchiveScenario {
     assertThat(reader.isClosed(reader.selectManifest(LOG_NAME, ""))).isTrue();
   }
 
-  /** A known issue: only the running replicas know that the mark is due. */
-  @Test
-  void expectedToFailRemovedArchiveIsMarkedAlthoughItsLogIsDeletedBeforeTheStoreReturns() {
-    startWithLog(1);
+  @ParameterizedTest
+  @CsvSource({"false, true", "true, false", "true, true"})
+  void removedArchiveIsMarkedAfterADeletionOrARebootBeforeTheStoreReturns(boolean deletesLog, boolean reboots) {
+    startWithLog(3);
     commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("retain-bytes", "1MiB")));
     appendAndArchive("a", 1);
     cluster.getObjectStore().refuseRequests((_, _) -> true);
+    // The newest manifest then has an earlier generation than the log.
+    rebootAllHosts();
     commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", "")));
-    awaitResult(deleteLog(log));
+    // A restart then replays no entry from before the change.
+    IntStream.range(0, 4).forEach(_ -> appendValue(log, "b".repeat(20_000)));
+    if (deletesLog) {
+      awaitResult(deleteLog(log));
+    }
     cluster.runFor(Duration.ofSeconds(1));
+    if (reboots) {
+      rebootAllHosts();
+    }
 
     cluster.getObjectStore().refuseRequests((_, _) -> false);
     cluster.runFor(TIMEOUT);
 
-    boolean isClosed = createReader().isClosed(createReader().selectManifest(LOG_NAME, ""));
-    assertThatThrownBy(() -> assertThat(isClosed).isTrue()).isInstanceOf(AssertionError.class);
+    assertThat(createReader().isClosed(createReader().selectManifest(LOG_NAME, ""))).isTrue();
+    long logId = deletesLog ? LogDescriptor.METADATA_LOG_ID : log.logId();
+    assertThat(new ArchiveView(cluster.getNode(1).findReplica(logId).orElseThrow().getRetention()).getEndMarks())
+        .isEmpty();
   }
 
-  private void backUpAllNodes() {
-    backUpNodes(cluster.getNodes().stream().map(SimulatedNode::getNodeId).toList());
+  @Test
+  void olderCopyOfTheStoreForksNoLogAfterAReboot() {
+    startWithLog(3);
+    appendAndArchive("a", 2);
+    NavigableMap<String, byte[]> objects = cluster.getObjectStore().getObjects();
+    Map<String, byte[]> olderObjects = new TreeMap<>(objects);
+    appendAndArchive("b", 2);
+    Map<String, byte[]> currentObjects = new TreeMap<>(objects);
+
+    objects.clear();
+    objects.putAll(olderObjects);
+    rebootAllHosts();
+    cluster.runFor(TIMEOUT);
+    String problem = findState().flatMap(RetentionState::findArchive).orElseThrow().problem();
+    objects.clear();
+    objects.putAll(currentObjects);
+    appendAndArchive("c", 1);
+
+    assertThat(createReader().listManifests(LOG_NAME)).hasSize(1);
+    assertThat(readArchive("")).hasSize(5);
+    assertThat(problem).contains("older copy");
   }
 
-  /** Verifies every object that the selected instance needs, and returns its values. */
-  private List<String> readArchive(String instance) {
-    ArchiveReader reader = createReader();
-    Manifest manifest = reader.selectManifest(LOG_NAME, instance);
-    ArchiveVerifier.verifyInstance(reader, manifest);
-    List<String> values = new ArrayList<>();
-    reader.visitRecords(manifest, manifest.floorOffset(),
-        cursor -> values.add(new String(cursor.copyValue(), StandardCharsets.UTF_8).strip()));
-    return values;
+  @Test
+  void damagedManifestFailsOnlyTheSelectionsThatCouldMeanIt() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    String instance = createReader().selectManifest(LOG_NAME, "").keys().instance();
+    ArchiveKeys drill = ArchiveKeys.create(LOG_NAME, "drill", 7, 0);
+    cluster.getObjectStore().getObjects().put(drill.getManifestDirectory() + ArchiveKeys.formatName(1, 1), new byte[9]);
+
+    assertThat(readArchive(instance)).containsExactly("a0");
+    assertThat(readArchive("large")).containsExactly("a0");
+    for (String selector : List.of("", "drill", "drill@1", drill.instance())) {
+      assertThatThrownBy(() -> readArchive(selector)).hasMessageContainingAll(drill.instance(), "damaged");
+    }
+  }
+
+  /** The copy stands for a site that was restored under the id of the lost one, and of which a drill exists. */
+  @Test
+  void retirementByAClusterIdThatTwoSitesShareNeedsAnInstance() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    Manifest lost = createReader().selectManifest(LOG_NAME, "");
+    cluster.getNode(1).kill();
+    copies.add(cluster.startCopyAtOtherAddress(1));
+    cluster.runFor(TIMEOUT);
+    List<Manifest> all = createReader().listManifests(LOG_NAME);
+    List<Manifest> live = all.stream().filter(manifest -> !manifest.keys().equals(lost.keys())).toList();
+
+    new InstanceSelector(createReader(), List.of()).requireOneSite(List.of(lost));
+    assertThatThrownBy(() -> new InstanceSelector(createReader(), List.of()).requireOneSite(all))
+        .hasMessageContainingAll("--instance", lost.keys().instance(), live.getFirst().keys().instance());
+    Retirement.retireInstance(createReader(), lost);
+    assertThatThrownBy(() -> new InstanceSelector(createReader(), List.of()).requireOneSite(live))
+        .hasMessageContaining("--instance");
+    new InstanceSelector(createReader(), List.of(live.getFirst().keys().instance())).requireOneSite(live);
   }
 }

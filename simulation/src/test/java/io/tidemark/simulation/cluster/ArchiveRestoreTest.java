@@ -105,7 +105,8 @@ class ArchiveRestoreTest extends ArchiveScenario {
     trimAndSweep(4);
     awaitResult(deleteLog(log));
 
-    ArchiveRestore restore = prepareRestore(6);
+    assertThatThrownBy(() -> prepareRestore(6)).hasMessageContainingAll("protected", "audit", "--force");
+    ArchiveRestore restore = prepareRestore(new ArchiveRestore.Target(6, true), Map.of());
     log = awaitResult(startRestoredLog(restore));
     rebootAllHosts();
 
@@ -149,9 +150,9 @@ class ArchiveRestoreTest extends ArchiveScenario {
     trimAndSweep(1);
     awaitResult(deleteLog(log));
 
-    assertThatThrownBy(() -> prepareRestore(Long.MAX_VALUE, Map.of("snapshot-policy", "none")))
+    assertThatThrownBy(() -> prepareRestore(ArchiveRestore.Target.END, Map.of("snapshot-policy", "none")))
         .hasMessageContaining("has a snapshot");
-    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE, Map.of("archive-retain", "1h"))));
+    log = awaitResult(startRestoredLog(prepareRestore(ArchiveRestore.Target.END, Map.of("archive-retain", "1h"))));
 
     assertThat(findState().orElseThrow().getDecisions().listRecent()).extracting(Decision::reason)
         .anyMatch(reason -> reason.startsWith("archive-retain changed"));
@@ -188,6 +189,21 @@ class ArchiveRestoreTest extends ArchiveScenario {
     restore.requireFormat(LOG_NAME,
         ((Response.ClusterDescription) cluster.callAnyNode(new NodeRequest.DescribeCluster())).formatVersion());
     assertThatThrownBy(() -> restore.requireFormat(LOG_NAME, 0)).hasMessageContaining("upgrade all its nodes");
+  }
+
+  @Test
+  void temporaryPinOfAKilledRestoreOfFormat3StopsNoSweep() {
+    startWithLog(1);
+    appendAndArchive("a", 4);
+    String firstKey = listKeys("/entries/").getFirst();
+    cluster.getObjectStore().getObjects().put(createReader().selectManifest(LOG_NAME, "").keys().getRestoreDirectory()
+        + ArchiveKeys.formatName(1L << 62, 0) + "-1", new byte[1]);
+
+    appendAndArchive("b", 2);
+    trimAndSweep(3);
+
+    assertThat(listKeys("/restores/")).isEmpty();
+    assertThat(listKeys("/entries/")).doesNotContain(firstKey);
   }
 
   @Test

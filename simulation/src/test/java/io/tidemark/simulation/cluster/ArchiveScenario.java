@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.ArchiveVerifier;
+import io.tidemark.archive.Manifest;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.core.retention.PendingRestore;
@@ -75,13 +77,14 @@ abstract class ArchiveScenario extends RestoreScenario {
   }
 
   ArchiveRestore prepareRestore(long toOffset) {
-    return prepareRestore(toOffset, Map.of());
+    return prepareRestore(new ArchiveRestore.Target(toOffset, false), Map.of());
   }
 
-  ArchiveRestore prepareRestore(long toOffset, Map<String, String> changes) {
+  ArchiveRestore prepareRestore(ArchiveRestore.Target target, Map<String, String> changes) {
     ArchiveReader reader = createReader();
-    return ArchiveRestore.prepareRestore(reader, reader.selectManifest(LOG_NAME, "").keys(), toOffset,
-        new PendingRestore("operator", "test"), changes, ++attemptCount);
+    return ArchiveRestore.prepareRestore(reader, reader.selectManifest(LOG_NAME, "").keys(), target,
+        new PendingRestore("operator", "test"), changes, ++attemptCount,
+        cluster.client.getAsyncClient().getEventLoop().getTimeMillis());
   }
 
   CompletableFuture<Response.LogLocation> startRestoredLog(ArchiveRestore restore) {
@@ -98,5 +101,20 @@ abstract class ArchiveScenario extends RestoreScenario {
 
   List<String> listKeys(String infix) {
     return cluster.getObjectStore().getObjects().keySet().stream().filter(key -> key.contains(infix)).toList();
+  }
+
+  void backUpAllNodes() {
+    backUpNodes(cluster.getNodes().stream().map(SimulatedNode::getNodeId).toList());
+  }
+
+  /** Verifies every object that the selected instance needs, and returns its values. */
+  List<String> readArchive(String instance) {
+    ArchiveReader reader = createReader();
+    Manifest manifest = reader.selectManifest(LOG_NAME, instance);
+    ArchiveVerifier.verifyInstance(reader, manifest);
+    List<String> values = new ArrayList<>();
+    reader.visitRecords(manifest, manifest.floorOffset(),
+        cursor -> values.add(new String(cursor.copyValue(), StandardCharsets.UTF_8).strip()));
+    return values;
   }
 }

@@ -8,6 +8,7 @@ import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import io.tidemark.simulation.runtime.SimulatedObjectStore.Operation;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -60,6 +61,21 @@ class ArchiveMountTest extends Scenario {
     assertThat(isLeader(nodeA)).isFalse();
     assertThat(store.getUnmountedObjects()).isEmpty();
     unmountStore();
+  }
+
+  @Test
+  void leaderWhoseStoreHangsHandsOverBeforeItsFirstCallFails() {
+    upgradeAllNodes();
+    enableArchive();
+    appendAndArchive(1);
+
+    store.setHungNodes(List.of(nodeA.getNodeId()));
+    producer.appendRecord();
+    cluster.runFor(Duration.ofSeconds(40));
+
+    assertThat(isLeader(nodeA)).isFalse();
+    store.setHungNodes(List.of());
+    appendAndArchive(1);
   }
 
   @Test

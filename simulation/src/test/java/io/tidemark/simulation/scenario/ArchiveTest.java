@@ -415,8 +415,9 @@ class ArchiveTest extends Scenario {
     assertThat(verifyArchive().snapshotCount()).isOne();
     ArchiveReader reader = new ArchiveReader(store.getDirectView());
     Manifest restored = reader.selectManifest("orders", "");
-    ArchiveRestore.prepareRestore(reader, restored.keys(), Long.MAX_VALUE, new PendingRestore("operator", "drill"),
-        Map.of(), 1);
+    ArchiveRestore.prepareRestore(reader, restored.keys(), ArchiveRestore.Target.END,
+        new PendingRestore("operator", "drill"),
+        Map.of(), 1, restored.timeMillis());
     appendAndArchive(1);
     String laterKey = listKeys("/entries/").getLast();
 

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +36,26 @@ class ClockStepTest extends TimeLookupScenario {
 
     assertThat(findOffsets(duringMillis, afterMillis)).containsExactly(BELOW_FLOOR, 12L);
     assertThat(getCommittedLog().getDecisions().getLast().timeMillis()).isBetween(afterMillis, getTimeMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {365, -1})
+  void archiveGivesTheAnswersOfTheDisks(int errorDays) {
+    long beforeMillis = appendFourRecords(Duration.ZERO);
+    shiftAllClocks(Duration.ofDays(errorDays));
+    long duringMillis = appendFourRecords(Duration.ofDays(Math.min(errorDays, 0)));
+    shiftAllClocks(Duration.ofDays(-Math.max(errorDays, 0)));
+    appendFourRecords(Duration.ofDays(Math.min(errorDays, 0)));
+    long afterMillis = appendFourRecords(Duration.ofDays(Math.min(errorDays, 0)));
+    long lastMillis = appendFourRecords(Duration.ofDays(Math.min(errorDays, 0)));
+    List<Long> expected = findOffsets(beforeMillis, duringMillis, afterMillis, lastMillis);
+
+    updateSettings(
+        Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval", "200ms", "retain-bytes", "32KiB"));
+    runUntil("the deletion of archived segments",
+        () -> getStatus(nodeA).firstStoredOffset() > 12 && getStatus(nodeE).firstStoredOffset() > 12);
+
+    assertThat(findOffsets(beforeMillis, duringMillis, afterMillis, lastMillis)).isEqualTo(expected);
   }
 
   @Test
