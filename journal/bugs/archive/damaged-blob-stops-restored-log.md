@@ -11,8 +11,11 @@ the selected instance.
 **Fix.** The restore verifies them all, and copies an intact one from another instance. It omits a snapshot without one,
 and the decisions up to such a page, and says so.
 
-**Cost.** A restore reads every retained snapshot. Damage between the restore and the replicas' copy still stops the
-uploads.
+**Cost.** A restore reads every retained snapshot.
 
-**Test.** `ArchiveRestoreTest.restoreOmitsADamagedBlobAndTheLogUploadsAgain`, and
+Damage between the restore and the replicas' copy still stopped the uploads. A restored log now omits a blob from its commits
+after six failed uploads, for as long as its leader lacks it.
+
+**Test.** `ArchiveRestoreTest.restoreOmitsADamagedBlobAndTheLogUploadsAgain`,
+`restoredLogUploadsAlthoughABlobIsDamagedAfterItsVerification`, and
 `ArchiveHistoryTest.restoreToAnOffsetBeforeAForkFindsTheSnapshotOfTheEarlierInstance`.

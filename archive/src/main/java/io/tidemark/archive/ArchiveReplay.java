@@ -12,6 +12,7 @@ import java.util.Optional;
 /** The state of a log after a prefix of its archived entries. */
 final class ArchiveReplay {
   private final LogState state;
+  private final long checkpointIndex;
   private LogTail tail;
 
   /**
@@ -32,6 +33,7 @@ final class ArchiveReplay {
           + writer.instance() + ", whose initial settings were deleted when it was retired; choose a later offset");
     }
     tail = checkpoint.tail();
+    checkpointIndex = tail.getIndex();
     reader.visitFromIndex(manifest, tail.getIndex() + 1, entry -> {
       if (entry.header().getEndOffset() > toOffset) {
         return false;
@@ -40,6 +42,11 @@ final class ArchiveReplay {
       tail = entry.header().getTailAfter();
       return true;
     });
+  }
+
+  /** Returns whether no entry of the segment was replayed, so that the last one is in the preceding segment. */
+  boolean endsAtCheckpoint() {
+    return tail.getIndex() == checkpointIndex;
   }
 
   LogState getState() {

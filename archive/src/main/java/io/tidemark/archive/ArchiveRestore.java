@@ -107,7 +107,7 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     List<ArchiveRef> roots = limitRoots(store, manifest.roots(), tail);
     RetentionState retention = replay.getState().getRetention();
     if (roots.isEmpty() || retention.getFormatVersion() < FormatVersion.V3) {
-      throw new IllegalArgumentException("offset " + toOffset + " precedes the first archived state of format 3");
+      throw new IllegalArgumentException("offset " + toOffset + " precedes the first archived state that can be restored; choose a later offset");
     }
     // A cut that the archived entries lack has deleted nothing, unless it precedes the archive.
     boolean isPartial = tail.getIndex() < manifest.getRange().lastIndex();
@@ -133,6 +133,10 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       restore.raiseFloor(retention, tail, floorOffset, target.evictsProtected(), timeMillis);
     } else {
       restore.recordMissingRecords(retention, tail, floorOffset, timeMillis);
+    }
+    if (replay.endsAtCheckpoint() && tail.getEndOffset() == manifest.floorOffset()) {
+      // The preceding segment has expired, and the restored log has no records.
+      restore.dropRoots(retention);
     }
     boolean holdsFloor = retention.getFloor().offset() < floorOffset;
     String key = Pins.formatKey(source, roots, attemptId);

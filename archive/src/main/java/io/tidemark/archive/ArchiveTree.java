@@ -1,5 +1,6 @@
 package io.tidemark.archive;
 
+import io.tidemark.archive.store.ArchiveException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.archive.store.ObjectStore;
@@ -65,10 +66,24 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
         .thenApply(RaftSnapshot.CODEC::decode);
   }
 
-  /** Fails if the store is another one, or an older copy: it must hold the last root, or without roots its marker. */
-  public CompletableFuture<?> checkStore() {
+  /**
+   * Fails if the store is another one, or an older copy: it must hold the last root, or without roots its marker. Damage
+   * must not stop the uploads, so a root is not needed if the newest manifest of {@code keys} shows it to be lost.
+   */
+  public CompletableFuture<?> checkStore(ArchiveKeys keys) {
     if (!roots.isEmpty()) {
-      return SliceCache.loadSlice(store, roots.getLast().slice());
+      return SliceCache.loadSlice(store, roots.getLast().slice()).<Void>thenApply(_ -> null)
+          .exceptionallyCompose(error -> {
+            if (!ArchiveException.hasKind(error, ArchiveException.Kind.MISSING)) {
+              return ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED)
+                  ? CompletableFuture.completedFuture(null)
+                  : CompletableFuture.failedFuture(error);
+            }
+            return Manifest.readNewest(store, keys).thenCompose(newest -> newest
+                .filter(found -> found.getRange().lastIndex() >= roots.getLast().range().lastIndex()).isPresent()
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(error));
+          });
     }
     return store instanceof IdentifiedStore identified
         ? identified.checkMarker()

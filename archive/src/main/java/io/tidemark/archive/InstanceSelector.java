@@ -46,6 +46,12 @@ public final class InstanceSelector {
     return manifests;
   }
 
+  /** Returns the intact instances of {@code logName} that have ended, and that no selector matches. */
+  public List<Manifest> listOtherClosed(String logName) {
+    return listAllManifests(logName).stream().filter(manifest -> !isSelected(manifest) && reader.isClosed(manifest))
+        .toList();
+  }
+
   /** Returns whether a selector is the name of that instance. */
   public boolean isNamed(Manifest manifest) {
     return selectors.contains(manifest.keys().instance());

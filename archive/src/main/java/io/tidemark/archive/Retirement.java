@@ -40,6 +40,25 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
         .thenApply(_ -> highestOffset.get());
   }
 
+  /**
+   * Pins again what the retired {@code keys} and its retired sources had released, because a backup of it runs after all.
+   * {@code forkPinKey} must be stored. It does nothing if {@code keys} is not retired.
+   */
+  public static CompletableFuture<Void> restorePins(ObjectStore store, ArchiveKeys keys, String forkPinKey) {
+    return ArchiveException.recoverMissing(SealedObjects.readValue(store, keys.getRetirementKey(), CODEC))
+        .thenCompose(found -> found.flatMap(Retirement::pointKey).map(pointKey -> {
+          ArchiveKeys source = RestorePoint.parseSource(pointKey).orElseThrow();
+          // The former pin may have been a restore point, whose name another content must not take.
+          String newKey = source.getRestoreDirectory() + forkPinKey.substring(forkPinKey.lastIndexOf('/') + 1);
+          return ArchiveException.recoverMissing(store.readObject(pointKey, 0, 1))
+              .thenCompose(pin -> pin.isPresent() ? CompletableFuture.<Void>completedFuture(null)
+                  : store.putObject(newKey, List.of(new byte[1])).thenCompose(
+                      _ -> SealedObjects.putValue(store, keys.getRetirementKey(), CODEC,
+                          new Retirement(Optional.of(newKey), found.get().descriptor, found.get().floorOffset))))
+              .thenCompose(_ -> restorePins(store, source, forkPinKey));
+        }).orElseGet(() -> CompletableFuture.completedFuture(null)));
+  }
+
   /** Returns whether a log that was restored from {@code source} has stored a manifest. Blocks. */
   public static boolean hasSuccessor(ArchiveReader reader, ArchiveKeys source) {
     return reader.listManifests(source.logName(), (_, _) -> {}).stream()

@@ -1,5 +1,11 @@
 package io.tidemark.archive.store;
 
+import java.nio.channels.ClosedChannelException;
+import java.util.regex.Pattern;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import java.time.Instant;
+import java.time.Duration;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -25,6 +31,12 @@ final class DirectoryObjectStore extends PooledObjectStore {
   /** The JDK copies a heap buffer through a direct one of the same size, which it keeps for each thread. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
 
+  /** No write takes this long, so the node that began an older temporary file was killed. */
+  private static final Duration TEMPORARY_FILE_TIMEOUT = Duration.ofHours(1);
+  private static final Pattern TEMPORARY_NAME = Pattern.compile("\\.[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
+
+  /** The temporary files that listings have shown. The next write deletes the old ones, so a reader changes nothing. */
+  private final Set<Path> temporaryFiles = ConcurrentHashMap.newKeySet();
   private final Path root;
 
   /** Shared by the stores of one root. No thread uses a directory before its creator has flushed the parent. */
@@ -53,6 +65,7 @@ final class DirectoryObjectStore extends PooledObjectStore {
         Files.deleteIfExists(temporary);
       }
       flushDirectory(directory);
+      deleteAbandonedFiles();
     });
   }
 
@@ -60,16 +73,41 @@ final class DirectoryObjectStore extends PooledObjectStore {
   public CompletableFuture<byte[]> readObject(String key, int position, int maxBytes) {
     return submitCall(key, () -> {
       try (FileChannel channel = FileChannel.open(root.resolve(key))) {
-        ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(channel.size() - position, 0, maxBytes));
-        while (buffer.position() < buffer.capacity()) {
-          buffer.limit(Math.min(buffer.capacity(), buffer.position() + MAX_TRANSFER_BYTES));
-          if (channel.read(buffer, (long) position + buffer.position()) < 0) {
-            throw new IOException("the file was truncated during the read");
-          }
+        try {
+          return readBytes(channel, position, maxBytes);
+        } catch (IOException e) {
+          return repeatRead(channel, key, position, maxBytes);
         }
-        return buffer.array();
       }
     });
+  }
+
+  /** An open file that stays unreadable while the store's marker is readable has a bad sector. */
+  private byte[] repeatRead(FileChannel channel, String key, int position, int maxBytes) throws IOException {
+    try (Stream<Path> markers = Files.list(root.resolve(MARKER_DIRECTORY))) {
+      Files.readAllBytes(markers.filter(path -> !String.valueOf(path.getFileName()).startsWith(TEMPORARY_PREFIX))
+          .findFirst().orElseThrow());
+    } catch (NoSuchFileException e) {
+      throw new IOException("the file is unreadable, and the store has no marker", e);
+    }
+    try {
+      return readBytes(channel, position, maxBytes);
+    } catch (ClosedChannelException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new ArchiveException(ArchiveException.Kind.DAMAGED, getUri(), key, e.toString());
+    }
+  }
+
+  private static byte[] readBytes(FileChannel channel, int position, int maxBytes) throws IOException {
+    ByteBuffer buffer = ByteBuffer.allocate(Math.clamp(channel.size() - position, 0, maxBytes));
+    while (buffer.position() < buffer.capacity()) {
+      buffer.limit(Math.min(buffer.capacity(), buffer.position() + MAX_TRANSFER_BYTES));
+      if (channel.read(buffer, (long) position + buffer.position()) < 0) {
+        throw new IOException("the file was truncated during the read");
+      }
+    }
+    return buffer.array();
   }
 
   @Override
@@ -77,13 +115,16 @@ final class DirectoryObjectStore extends PooledObjectStore {
     return submitCall(directory, () -> {
       TreeSet<String> names = new TreeSet<>();
       try (Stream<Path> paths = Files.list(root.resolve(directory))) {
-        paths.map(path -> String.valueOf(path.getFileName()))
-            .filter(name -> !name.startsWith(TEMPORARY_PREFIX) && name.compareTo(afterName) > 0).forEach(name -> {
-              names.add(name);
-              if (names.size() > maxCount) {
-                names.pollLast();
-              }
-            });
+        paths.forEach(path -> {
+          String name = String.valueOf(path.getFileName());
+          if (name.startsWith(TEMPORARY_PREFIX)) {
+            if (TEMPORARY_NAME.matcher(name).matches()) {
+              temporaryFiles.add(path);
+            }
+          } else if (name.compareTo(afterName) > 0 && names.add(name) && names.size() > maxCount) {
+            names.pollLast();
+          }
+        });
       } catch (NoSuchFileException | NotDirectoryException _) {
         return List.of();
       }
@@ -99,9 +140,25 @@ final class DirectoryObjectStore extends PooledObjectStore {
   /** Without the root, the file system is probably not mounted, which says nothing about the object. */
   @Override
   ArchiveException translateFailure(String key, Exception cause) {
+    if (cause instanceof ArchiveException failure) {
+      return failure;
+    }
     return cause instanceof NoSuchFileException && Files.isDirectory(root)
         ? new ArchiveException(ArchiveException.Kind.MISSING, getUri(), key, "")
         : new ArchiveException(ArchiveException.Kind.UNAVAILABLE, getUri(), key, cause.toString());
+  }
+
+  private void deleteAbandonedFiles() {
+    for (Path file : temporaryFiles) {
+      temporaryFiles.remove(file);
+      try {
+        if (Files.getLastModifiedTime(file).toInstant().isBefore(Instant.now().minus(TEMPORARY_FILE_TIMEOUT))) {
+          Files.delete(file);
+        }
+      } catch (IOException _) {
+        // Its write has ended, or the next listing shows it again.
+      }
+    }
   }
 
   private static void writeFile(Path file, List<byte[]> parts) throws IOException {

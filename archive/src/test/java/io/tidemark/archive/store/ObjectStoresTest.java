@@ -1,5 +1,8 @@
 package io.tidemark.archive.store;
 
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.UUID;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,6 +68,40 @@ class ObjectStoresTest {
       store.putObject(ObjectStore.MARKER_DIRECTORY + "/1", List.of(new byte[1])).join();
       store.putObject("orders/entries/1", List.of(new byte[1])).join();
       assertThat(root.resolve("orders/entries/1")).hasSize(1);
+    }
+  }
+
+  @Test
+  void writeDeletesTheOldTemporaryFilesThatAListingHasShown() throws IOException {
+    Path recent = Files.createFile(directory.resolve("." + UUID.randomUUID()));
+    Path abandoned = Files.createFile(directory.resolve("." + UUID.randomUUID()));
+    Path foreign = Files.createFile(directory.resolve(".keep"));
+    for (Path file : List.of(abandoned, foreign)) {
+      Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofDays(1))));
+    }
+    try (var stores = new ObjectStores(NO_OPTIONS)) {
+      ObjectStore store = stores.openStore(directory.toUri().toString());
+
+      assertThat(store.listNames("", "", 10).join()).isEmpty();
+      assertThat(abandoned).exists();
+      store.putObject("object", List.of(new byte[1])).join();
+
+      assertThat(List.of(recent, abandoned, foreign)).filteredOn(Files::exists).containsExactly(recent, foreign);
+    }
+  }
+
+  /** A directory can be opened, and fails each read, as a file with a bad sector does. */
+  @Test
+  void unreadableObjectIsDamagedOnlyIfTheMarkerIsReadable() throws IOException {
+    Files.createFile(Files.createDirectory(directory.resolve("object")).resolve("content"));
+    try (var stores = new ObjectStores(NO_OPTIONS)) {
+      ObjectStore store = stores.openStore(directory.toUri().toString());
+
+      assertThatThrownBy(store.readObject("object", 0, 1)::join)
+          .matches(error -> ArchiveException.hasKind(error, ArchiveException.Kind.UNAVAILABLE));
+      store.putObject(ObjectStore.MARKER_DIRECTORY + "/1", List.of(new byte[1])).join();
+      assertThatThrownBy(store.readObject("object", 0, 1)::join)
+          .matches(error -> ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED));
     }
   }
 

@@ -219,6 +219,14 @@ public final class RestoreCommands {
       if (names.isEmpty() && damagedLogs.isEmpty()) {
         throw archive.createNoMatchFailure();
       }
+      // The selected site may have been restored from one that had deleted a log.
+      reader.listLogNames().stream().flatMap(name -> selector.listOtherClosed(name).stream())
+          .collect(Collectors.groupingBy(manifest -> Partitions.getLogName(manifest.keys().logName())))
+          .forEach((name, closed) -> {
+            if (!existingNames.contains(name)) {
+              client.getAdmin().reserveOffsets(name, computeEndOffset(closed));
+            }
+          });
       List<List<Manifest>> logs = new ArrayList<>();
       names.forEach(name -> damagedLogs.runForLog(name, () -> {
         List<Manifest> candidates = selector.listCandidates(name);
@@ -227,7 +235,7 @@ public final class RestoreCommands {
               "Skipped log " + name + ", which exists.");
         } else if (!candidates.isEmpty()
             && candidates.stream().allMatch(manifest -> reader.isClosed(manifest) && !selector.isNamed(manifest))) {
-          client.getAdmin().reserveOffsets(name, computeEndOffset(selector, candidates));
+          client.getAdmin().reserveOffsets(name, computeEndOffset(candidates.stream().flatMap(selector::streamPartitions).toList()));
           printClosedLog(name, candidates.stream().allMatch(Manifest::deleted));
         } else {
           logs.add(selector.selectPartitions(name));
@@ -237,9 +245,8 @@ public final class RestoreCommands {
     }
 
     /** The end of a log that went on without its archive is unknown, like that of one whose replicas are all lost. */
-    private static long computeEndOffset(InstanceSelector selector, List<Manifest> closed) {
-      long endOffset = closed.stream().flatMap(selector::streamPartitions)
-          .mapToLong(manifest -> manifest.getRange().endOffset()).max().orElseThrow();
+    private static long computeEndOffset(List<Manifest> closed) {
+      long endOffset = closed.stream().mapToLong(manifest -> manifest.getRange().endOffset()).max().orElseThrow();
       return endOffset + (closed.stream().allMatch(Manifest::deleted) ? 0 : Catalog.LOST_RECORD_COUNT);
     }
 

@@ -191,7 +191,9 @@ public final class ArchiveCommands {
     protected void run() {
       archive.useArchive(reader -> {
         InstanceSelector selector = archive.createSelector(reader);
-        List<Manifest> sources = archive.listManifests(selector, reader.listLogNames()).stream()
+        // A damaged manifest of another cluster must not prevent the retirement.
+        List<Manifest> sources = archive.listManifests(
+            archive.hasSelectors() ? selector : new InstanceSelector(reader, List.of(clusterId)), reader.listLogNames()).stream()
             .filter(source -> source.keys().isOfCluster(clusterId)
                 && (archive.hasSelectors() && force || Retirement.hasSuccessor(reader, source.keys())))
             .toList();

@@ -153,15 +153,18 @@ final class ClientContext {
     if (isOverloaded && connections.getFrameCount() != startFrameCount) {
       return Failure.of(ErrorCode.OVERLOADED, subject + ": the node had no capacity" + detail + "; retry later");
     }
-    if (lastProblem.contains(Limits.ARCHIVE_WAIT)) {
-      return Failure.of(ErrorCode.UNREACHABLE,
-          subject + ": the archive did not answer" + detail + "; make its store available to the nodes");
-    }
     return connections.getFrameCount() == startFrameCount
         ? Failure.of(ErrorCode.UNREACHABLE,
             subject + ": no node answered" + detail + "; check the addresses and that the nodes are running")
         : Failure.of(ErrorCode.NO_QUORUM,
             subject + ": no majority answered" + detail + "; check the replicas with 'tidemark log status'");
+  }
+
+  /** Returns the failure of work whose last answer was {@link Failure#waitsForArchive}. */
+  static Failure createArchiveTimeoutFailure(String subject, Duration timeout, String lastProblem) {
+    return Failure.of(ErrorCode.UNREACHABLE, subject + ": the archive did not answer within "
+        + Units.formatDuration(timeout) + " (" + lastProblem + "); make its store available to the nodes")
+        .toArchiveWait();
   }
 
   /** A learned contact that has failed makes room, so that a client outlives the nodes that it knew at first. */

@@ -43,6 +43,7 @@ abstract class RetryingCall implements Operation {
   private long startFrameCount;
   private boolean mayHaveArrived;
   private String lastProblem = "";
+  private boolean waitsForArchive;
   /** Whether a replica refused the latest attempt for lack of capacity. */
   private boolean overloaded;
 
@@ -174,8 +175,9 @@ abstract class RetryingCall implements Operation {
     } else if (!failure.conclusive() && isRetried(failure)) {
       mayHaveArrived |= stampQuery == null && Failures.isAmbiguous(failure);
       // A node's own explanation says more than a refused connection to another node.
-      if (lastProblem.isEmpty() || !Failures.isConnectionLoss(failure)) {
+      if (lastProblem.isEmpty() || !Failures.isConnectionLoss(failure) || failure.waitsForArchive()) {
         lastProblem = failure.message();
+        waitsForArchive = failure.waitsForArchive();
       }
       handleTransientFailure(failure);
     } else if (Failures.isDenial(failure) && !failure.conclusive()) {
@@ -192,7 +194,8 @@ abstract class RetryingCall implements Operation {
   }
 
   private void handleTimeout() {
-    abandonCall(context.createTimeoutFailure(subject, timeout, startFrameCount, getLastProblem(), overloaded));
+    abandonCall(waitsForArchive ? ClientContext.createArchiveTimeoutFailure(subject, timeout, lastProblem)
+        : context.createTimeoutFailure(subject, timeout, startFrameCount, getLastProblem(), overloaded));
   }
 
   /** Ends the call with a failure that says nothing about earlier attempts. */

@@ -14,6 +14,7 @@ final class SubscriptionTimeout {
   /** Whether the latest attempt that ended was refused by its node, rather than lost. */
   private boolean hasNodeAnswered;
   private String lastProblem = "";
+  private boolean waitsForArchive;
 
   /** {@code subject} names the log in the failure that {@code onTimeout} receives. */
   SubscriptionTimeout(ClientContext context, SubscriptionSpec spec, String subject, Consumer<Failure> onTimeout) {
@@ -42,16 +43,21 @@ final class SubscriptionTimeout {
 
   void recordProblem(String problem) {
     lastProblem = problem;
+    waitsForArchive = false;
   }
 
   void recordFailure(Failure failure) {
     hasNodeAnswered = !Failures.isConnectionLoss(failure);
     if (lastProblem.isEmpty() || hasNodeAnswered || spec.nodeId() != 0) {
       lastProblem = failure.message();
+      waitsForArchive = failure.waitsForArchive();
     }
   }
 
   private Failure createFailure(String subject) {
+    if (waitsForArchive) {
+      return ClientContext.createArchiveTimeoutFailure(subject, spec.timeout(), lastProblem);
+    }
     String detail = " did not answer within " + Units.formatDuration(spec.timeout()) + " (" + lastProblem + "); ";
     if (spec.proxy().isPresent() && !hasNodeAnswered) {
       return Failure.of(ErrorCode.UNREACHABLE, "the read proxy at " + spec.proxy().get() + detail

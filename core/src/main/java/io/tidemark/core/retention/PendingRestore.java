@@ -82,13 +82,17 @@ public record PendingRestore(String actor, String reason) {
   public void raiseFloor(RetentionState state, LogTail tail, long floorOffset, boolean evictsProtected,
       long timeMillis) {
     RetentionData data = state.getData();
+    String subject = "at offset " + tail.getEndOffset() + ", log '" + data.getLogName() + "' had ";
     if (floorOffset <= data.floorOffset) {
+      if (data.floorOffset > data.descriptor.firstOffset() && data.findCoveringSnapshot("").isEmpty()) {
+        throw new IllegalArgumentException(subject + "no snapshot that covers the records below its floor "
+            + data.floorOffset + " and is intact in the archive; restore it to a later offset");
+      }
       return;
     }
     Predicate<ConsumerRecord> isEvicted = consumer -> consumer.getCheckpointOffset() < floorOffset
         || !consumer.snapshotKind().isEmpty() && data.snapshots.findNewest(consumer.snapshotKind())
             .filter(newest -> newest.offset() >= floorOffset).isEmpty();
-    String subject = "at offset " + tail.getEndOffset() + ", log '" + data.getLogName() + "' had ";
     if (data.computeSafeLimit(isEvicted) < floorOffset) {
       throw new IllegalArgumentException(subject + "no snapshot that covers the records below its archive's floor "
           + floorOffset + "; restore it to a later offset");
@@ -104,6 +108,12 @@ public record PendingRestore(String actor, String reason) {
     data.archive = data.archive.map(archive -> archive.withDeletedPrefix(data.floorOffset, floorOffset, true, 0));
     new FloorCommands(data, EntryHeader.createAfter(tail, timeMillis)).cutMissingRecords(actor, isEvicted);
     data.invalidateCaches();
+  }
+
+  /** Makes the restored log inherit no object. Its floor must be at its end. */
+  public void dropRoots(RetentionState state) {
+    RetentionData data = state.getData();
+    data.archive = data.archive.map(archive -> archive.withDeletedPrefix(data.floorOffset, data.floorOffset, false, 0));
   }
 
   public static List<Long> listFormerLogIds(RetentionState state) {

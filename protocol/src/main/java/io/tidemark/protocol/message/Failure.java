@@ -15,13 +15,14 @@ import java.util.Optional;
  *        confirm to be current; then a number that is higher for a newer copy, and another node may answer otherwise
  * @param conclusive whether every attempt of the command gets this answer, so that none can still take effect. With
  *        {@link ErrorCode#OUTCOME_UNKNOWN}, the command is older than what its log remembers
+ * @param waitsForArchive whether the cause is an unavailable archive, and not the cluster
  */
 @WireTag(100)
 public record Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange,
-    long unconfirmedVersion, boolean conclusive) implements Response {
+    long unconfirmedVersion, boolean conclusive, boolean waitsForArchive) implements Response {
   /** Creates a failure that does not depend on an unconfirmed copy of the metadata log. */
   public Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange) {
-    this(code, message, leaderId, missingRange, 0, false);
+    this(code, message, leaderId, missingRange, 0, false, false);
   }
   /** Creates a failure without details. */
   public static Failure of(ErrorCode code, String message) {
@@ -30,7 +31,7 @@ public record Failure(ErrorCode code, String message, int leaderId, Optional<Mis
 
   /** Returns this failure as the answer of a node that could not confirm its copy of the metadata log. */
   public Failure withUnconfirmedVersion(long version) {
-    return new Failure(code, message, leaderId, missingRange, version, conclusive);
+    return new Failure(code, message, leaderId, missingRange, version, conclusive, waitsForArchive);
   }
 
   /** Returns whether a node with a current copy of the metadata log may answer otherwise. */
@@ -40,7 +41,17 @@ public record Failure(ErrorCode code, String message, int leaderId, Optional<Mis
 
   /** Returns this failure as the answer to every attempt of its command. */
   public Failure toConclusive() {
-    return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, true);
+    return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, true, waitsForArchive);
+  }
+
+  /** Returns this cause as that of a command which may have taken effect. */
+  public Failure toUnknownOutcome() {
+    return new Failure(ErrorCode.OUTCOME_UNKNOWN, message, 0, Optional.empty(), 0, false, waitsForArchive);
+  }
+
+  /** Returns this failure as one that lasts until an archive is available. */
+  public Failure toArchiveWait() {
+    return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, conclusive, true);
   }
 
   /** Returns whether the command was not applied because an earlier attempt of it could no longer be recognized. */

@@ -76,9 +76,9 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
   public Response checkClosed() {
     return findState().filter(state -> replica.getState().isDeleted() && !state.closed())
         .<Response>map(state -> replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE,
-            Limits.ARCHIVE_WAIT + "its deletion has begun, and waits for the last upload to its archive; to give that "
+            "its deletion has begun, and waits for the last upload to its archive; to give that "
                 + "up, run 'log update' with --set archive-uri="
-                + (state.problem().isEmpty() ? "" : ". Uploads fail: " + state.problem())))
+                + (state.problem().isEmpty() ? "" : ". Uploads fail: " + state.problem())).toArchiveWait())
         .orElseGet(() -> getView().getEndMarks().isEmpty() ? Response.DONE
             : new ArchiveMessage.ArchiveClosed(
                 getView().getEndMarks().stream().map(mark -> mark.withHostId(resources.getHostId())).toList()));
@@ -142,6 +142,6 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
     String message = Objects.requireNonNullElse(cause.getMessage(), cause.toString());
     return cause instanceof ArchiveException failure && failure.getKind() != ArchiveException.Kind.UNAVAILABLE
         ? replica.createFailure(ErrorCode.CORRUPT_DATA, message).toConclusive()
-        : replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, Limits.ARCHIVE_WAIT + message);
+        : replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, "waiting for the archive: " + message).toArchiveWait();
   }
 }

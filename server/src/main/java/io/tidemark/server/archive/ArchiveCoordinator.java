@@ -1,5 +1,8 @@
 package io.tidemark.server.archive;
 
+import java.util.function.Predicate;
+import java.util.TreeSet;
+import java.util.Set;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.IndexExtension;
@@ -42,6 +45,8 @@ final class ArchiveCoordinator {
   private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveCoordinator.class);
   private static final int MAX_ENTRY_TASK_COUNT = 16;
   private static final int MAX_ACTIVE_BLOB_COUNT = 4;
+  /** After this many failures, the records no longer wait for a blob that a restored log has yet to copy. */
+  private static final int MAX_INHERITED_BLOB_FAILURE_COUNT = 6;
 
   /** Failures are recorded in the log once no commit has succeeded for this long. */
   private static final long PROBLEM_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -59,8 +64,11 @@ final class ArchiveCoordinator {
   private final SiteAccessUploader siteAccess;
   private final StoreProbe storeProbe;
   private final InstanceClaim claim;
+  private final Predicate<String> isBlobVerified;
   private final Deque<UploadDispatcher.Task> entryTasks = new ArrayDeque<>();
   private final Map<String, UploadDispatcher.Task> blobTasks = new TreeMap<>();
+  /** The blobs that commits omit until this replica has them. A restore finds them in the source, if they are intact. */
+  private final Set<String> deferredBlobNames = new TreeSet<>();
   private long plannedIndex;
 
   /** The last entry that is a reason to upload. The archive's own commands are none, or no log would be idle. */
@@ -86,7 +94,8 @@ final class ArchiveCoordinator {
   private long grantVersion = -1;
   private long grantCheckNanos;
 
-  ArchiveCoordinator(ArchiveAccess archive, Leader leader) {
+  ArchiveCoordinator(ArchiveAccess archive, Leader leader, Predicate<String> isBlobVerified) {
+    this.isBlobVerified = isBlobVerified;
     this.archive = archive;
     this.leader = leader;
     replica = archive.replica();
@@ -129,7 +138,7 @@ final class ArchiveCoordinator {
       return OptionalLong.of(replica.getNanoTime());
     }
     return Deadlines.findEarliest(cleaner.getDeadlineNanos(),
-        Deadlines.createIf(replica.context().config().security().tlsFiles().isPresent(),
+        Deadlines.createIf(replica.context().config().security().tlsFiles().isPresent() || !deferredBlobNames.isEmpty(),
             grantCheckNanos + getIntervalNanos()),
         Deadlines.createIf(dueIndex > plannedIndex, intervalStartNanos + getIntervalNanos()));
   }
@@ -156,6 +165,9 @@ final class ArchiveCoordinator {
     if (replica.getState().isDeleted() && deletionIndex == Long.MAX_VALUE) {
       deletionIndex = replica.getVisibleTail().getIndex();
       dueIndex = deletionIndex;
+    }
+    if (deferredBlobNames.removeIf(isBlobVerified)) {
+      markDue(replica.getVisibleTail().getIndex());
     }
     refreshGrants();
     planEntryTasks();
@@ -272,8 +284,19 @@ final class ArchiveCoordinator {
     sizesByName.forEach((name, sizeBytes) -> blobTasks.computeIfAbsent(name,
         _ -> new UploadDispatcher.Task(new ArchiveMessage.UploadBlob(replica.getLogId(), term, epoch, name),
             sizeBytes)));
-    List<UploadDispatcher.Task> unfinished =
-        blobTasks.values().stream().filter(task -> task.objects.isEmpty()).limit(MAX_ACTIVE_BLOB_COUNT).toList();
+    // Once one blob is deferred, the others that wait behind its copy need no attempts of their own.
+    boolean defers = archive.isRestored() && blobTasks.entrySet().stream()
+        .anyMatch(task -> task.getValue().getFailureCount() >= MAX_INHERITED_BLOB_FAILURE_COUNT
+            && task.getValue().objects.isEmpty() && !isBlobVerified.test(task.getKey()));
+    deferredBlobNames.clear();
+    blobTasks.forEach((name, task) -> {
+      if (defers && task.objects.isEmpty() && !isBlobVerified.test(name)) {
+        deferredBlobNames.add(name);
+      }
+    });
+    List<UploadDispatcher.Task> unfinished = blobTasks.entrySet().stream()
+        .filter(task -> task.getValue().objects.isEmpty() && !deferredBlobNames.contains(task.getKey()))
+        .map(Map.Entry::getValue).limit(MAX_ACTIVE_BLOB_COUNT).toList();
     unfinished.forEach(dispatcher::continueTask);
     return unfinished.isEmpty();
   }
@@ -293,17 +316,20 @@ final class ArchiveCoordinator {
     List<ArchiveRef> objects = finished.stream().flatMap(task -> task.objects.orElseThrow().stream()).toList();
     ArchiveKeys keys = archive.getKeys();
     var index = IndexExtension.appendObjects(state.roots(), objects, keys, term, archive.random().nextLong());
-    List<Long> snapshotIds = listPlannedSnapshots().stream().map(SnapshotInfo::snapshotId).toList();
+    List<Long> snapshotIds = listPlannedSnapshots().stream().map(SnapshotInfo::snapshotId)
+        .filter(id -> !deferredBlobNames.contains(BlobNames.formatSnapshotName(id))).toList();
+    long nextPageIndex = deferredBlobNames.stream().flatMapToLong(name -> BlobNames.parsePageIndex(name).stream()).min()
+        .orElse(replica.getState().getDecisions().getNextPageIndex());
     boolean closes = objects.getLast().range().lastIndex() >= deletionIndex;
     var manifest = new Manifest(keys, replica.context().descriptor(), index.roots(),
         archive.getView().getReadableOffset(), snapshotIds, replica.context().replica().getTimeMillis(), access,
         closes, claim.describeWriter(), state.missingEndOffset());
     String manifestName = ArchiveKeys.formatName(term, ++manifestCount);
     var command = new LeaderCommand.CommitArchive(epoch, state.archived().index(), index.keptRootCount(),
-        index.listAddedRoots(), snapshotIds, replica.getState().getDecisions().getNextPageIndex(), closes);
+        index.listAddedRoots(), snapshotIds, nextPageIndex, closes);
     committing = true;
     archive.runOnTree(
-        tree -> (commitFailureCount == 0 ? CompletableFuture.completedFuture(null) : tree.checkStore())
+        tree -> (commitFailureCount == 0 ? CompletableFuture.completedFuture(null) : tree.checkStore(keys))
             .thenCompose(_ -> index.putNodes(tree.store()))
             .thenCompose(_ -> manifest.putManifest(tree.store(), manifestName))
             .thenCompose(_ -> manifest.isNewest(tree.store(), manifestName)),

@@ -68,7 +68,7 @@ public final class ArchiveService implements ReplicaService {
     }
     Leader leader = replica.findReadyLeader();
     if (coordinator == null && leader != null && archive.findState().filter(state -> !state.closed()).isPresent()) {
-      coordinator = new ArchiveCoordinator(archive, leader);
+      coordinator = new ArchiveCoordinator(archive, leader, isBlobVerified);
     }
   }
 

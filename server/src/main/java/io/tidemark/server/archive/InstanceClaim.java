@@ -131,7 +131,7 @@ final class InstanceClaim {
       next.run();
       return;
     }
-    runOnTree(ArchiveTree::checkStore, _ -> next.run(),
+    runOnTree(tree -> tree.checkStore(keys), _ -> next.run(),
         failure -> fail(failure.message() + "; the store may be an older copy of the archive"));
   }
 
@@ -188,6 +188,7 @@ final class InstanceClaim {
   private void inspectOtherInstances(boolean storesPin) {
     String pinKey = getState().pinKey();
     runOnTree(tree -> (storesPin ? tree.store().putObject(pinKey, List.of(new byte[1]))
+        .thenCompose(_ -> Retirement.restorePins(tree.store(), getSource(pinKey), pinKey))
         : CompletableFuture.completedFuture(null)).thenCompose(_ -> Manifest.readOthers(tree.store(), keys)),
         others -> recordReplaced(others, storesPin ? () -> reconcileFloor(others) : onClaimed), onFailure);
   }
@@ -211,25 +212,24 @@ final class InstanceClaim {
   private void reconcileFloor(List<Manifest> others) {
     long firstOffset = replica.getState().getFirstOffset();
     List<Manifest> related = others.stream().filter(other -> other.descriptor().firstOffset() == firstOffset).toList();
-    long highestFloorOffset = related.stream().mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
+    ArchiveKeys source = getSource(getState().pinKey());
+    boolean isRetired = related.stream().noneMatch(other -> other.keys().equals(source));
+    // A successor deletes the objects of a retired instance by its own indexes, so its floor does not limit them.
+    long highestFloorOffset = isRetired ? Long.MAX_VALUE
+        : related.stream().mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
+    // A sweep may have listed the pins before this fork's was stored, unless it was one of this log's hosts.
+    long sweptOffset =
+        related.stream().filter(other -> (isRetired || other.keys().equals(source)) && !hosts.includesWriterOf(other))
+            .mapToLong(Manifest::floorOffset).max().orElse(0);
     long floorOffset = archive.getView().getReadableOffset();
-    long sweptOffset = computeSweptOffset(related);
     runOnTree(tree -> Retirement.findHighestFloor(tree.store(), keys.logName(), firstOffset).thenCompose(
         retiredOffset -> InheritedObjects.findIntactOffset(tree, floorOffset,
             Math.max(highestFloorOffset, retiredOffset), sweptOffset)),
         found -> found.ifPresentOrElse(this::skipDeletedRecords, onClaimed), onFailure);
   }
 
-  /**
-   * Returns the floor of a sweep that may have listed the pins before this fork's was stored, and may still delete. It
-   * is one of the source, or of a successor if the source is retired. None runs if this log's hosts wrote it.
-   */
-  private long computeSweptOffset(List<Manifest> related) {
-    ArchiveKeys source = RestorePoint.parseSource(getState().pinKey()).orElseThrow();
-    boolean isRetired = related.stream().noneMatch(other -> other.keys().equals(source));
-    return related.stream()
-        .filter(other -> (isRetired || other.keys().equals(source)) && !hosts.includesWriterOf(other))
-        .mapToLong(Manifest::floorOffset).max().orElse(0);
+  private static ArchiveKeys getSource(String pinKey) {
+    return RestorePoint.parseSource(pinKey).orElseThrow();
   }
 
   /** A later partition must know every consumer of the log before it evicts them. */

@@ -99,6 +99,8 @@ final class StoreProbe {
     private final Map<Integer, NodeInfo> followersById = new TreeMap<>();
     private final Map<Integer, StoreMarkers> markersByNodeId = new TreeMap<>();
     private final Map<Integer, Failure> failuresByNodeId = new TreeMap<>();
+    /** The stores in which this node finds a marker, but not what the log was restored from. No voter would. */
+    private List<Long> incompleteStoreIds = List.of();
     private boolean ended;
 
     Round(long requiredId, int creationCount, LongConsumer onFound, Consumer<Failure> onFailure) {
@@ -137,12 +139,17 @@ final class StoreProbe {
       };
       replica.scheduleTask(timeout.toNanos(), () -> onFirstResponse.accept(
           replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE, uri + " has not answered in time")));
-      if (needsInheritedObjects()) {
-        archive.runOnTree(ArchiveTree::checkStore, _ -> readMarkers(archive, request, onFirstResponse),
-            onFirstResponse::accept);
-      } else {
-        readMarkers(archive, request, onFirstResponse);
-      }
+      readMarkers(archive, request, response -> {
+        if (!isCurrent.getAsBoolean() || !needsInheritedObjects() || !(response instanceof StoreMarkers markers)) {
+          onFirstResponse.accept(response);
+          return;
+        }
+        archive.runOnTree(tree -> tree.checkStore(archive.getKeys()), _ -> onFirstResponse.accept(response),
+            failure -> {
+              incompleteStoreIds = markers.storeIds();
+              onFirstResponse.accept(failure);
+            });
+      });
     }
 
     /** A restored log accepts only a store that holds what it was restored from. */
@@ -194,7 +201,7 @@ final class StoreProbe {
     }
 
     private void handOver(long storeId) {
-      if (++leaderFailureCount >= MIN_HANDOVER_FAILURE_COUNT) {
+      if (!incompleteStoreIds.contains(storeId) && ++leaderFailureCount >= MIN_HANDOVER_FAILURE_COUNT) {
         for (int nodeId : followersById.keySet()) {
           if (hasMarker(nodeId, storeId)
               && replica.getRaft().getLeadership().requestTransfer(LeadershipReason.STORE_UNREACHABLE, nodeId)) {

@@ -260,7 +260,7 @@ final class BacklogCursor implements SubscriptionListener {
 
   @Override
   public void onSourceFailure(Failure cause) {
-    if (cause.message().contains(Limits.ARCHIVE_WAIT) && ++archiveFailureCount >= log.getLocation().replicas().size()) {
+    if (cause.waitsForArchive() && ++archiveFailureCount >= log.getLocation().replicas().size()) {
       reportFailure(cause);
     }
   }

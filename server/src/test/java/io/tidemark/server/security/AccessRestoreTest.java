@@ -1,5 +1,6 @@
 package io.tidemark.server.security;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.archive.AccessRestore;
@@ -59,6 +60,16 @@ class AccessRestoreTest {
       assertThat(selectAccess(restored).grants()).containsExactly(EXACT);
       assertThat(selectAccess(restored).tokens()).isEmpty();
     }
+  }
+
+  /** A known issue: such an archive is identical to that of an idle log whose grant is still valid. */
+  @Test
+  void expectedToFailOmitsGrantThatRelease030RevokedAfterItsLogStoppedUploading() {
+    Manifest stopped = putManifest("clicks", 1, new ArchivedAccess(List.of(EXACT), List.of(), List.of()));
+    Manifest later = putManifest("orders", 2, ArchivedAccess.EMPTY);
+
+    List<Grant> grants = selectAccess(List.of(stopped, later)).grants();
+    assertThatThrownBy(() -> assertThat(grants).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.campaign;
 
+import java.util.function.Consumer;
 import io.tidemark.simulation.invariant.Coverage;
 import io.tidemark.simulation.invariant.InvariantViolation;
 import java.io.PrintStream;
@@ -43,6 +44,9 @@ public final class CampaignCommand implements Callable<Integer> {
   @Option(names = "--trace", description = "Print every frame, fault and log message, and each failure's stack.")
   private boolean trace;
 
+  @Option(names = "--archive", description = "Simulate several sites that share an archive, with backups and restores.")
+  private boolean archive;
+
   private final CampaignReport report = new CampaignReport();
   private final PrintStream output = System.out;
 
@@ -75,7 +79,9 @@ public final class CampaignCommand implements Callable<Integer> {
 
   /** Runs a seed on a thread of its own, which is abandoned if a task of the simulation never returns. */
   private RunResult runWithTimeout(long seed) throws InterruptedException, ExecutionException {
-    FutureTask<RunResult> run = new FutureTask<>(() -> SimulationRun.runSeed(seed, trace ? output::println : null));
+    Consumer<String> traceOutput = trace ? output::println : null;
+    FutureTask<RunResult> run = new FutureTask<>(
+        () -> archive ? ArchiveRun.runSeed(seed, traceOutput) : SimulationRun.runSeed(seed, traceOutput));
     Thread thread = Thread.ofPlatform().daemon().start(run);
     try {
       return run.get(SEED_TIMEOUT_SECONDS, TimeUnit.SECONDS);

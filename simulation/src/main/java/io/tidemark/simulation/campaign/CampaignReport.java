@@ -1,5 +1,6 @@
 package io.tidemark.simulation.campaign;
 
+import java.util.Arrays;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.simulation.fault.FaultKind;
@@ -47,7 +48,10 @@ public final class CampaignReport {
   public synchronized String formatSummary() {
     StringBuilder text = new StringBuilder();
     for (Enum<?>[] group : List.<Enum<?>[]>of(FaultKind.values(), ReplicaEvent.values(), Decision.Type.values(),
-        RarePath.values())) {
+        RarePath.values(), ArchiveAction.values())) {
+      if (Arrays.stream(group).allMatch(event -> getRunCount(event) == 0)) {
+        continue;
+      }
       text.append("runs by ").append(group[0].getDeclaringClass().getSimpleName()).append(":\n");
       for (Enum<?> event : group) {
         text.append(String.format(Locale.ROOT, "  %-30s %9d %6.2f%%%n", event, getRunCount(event),

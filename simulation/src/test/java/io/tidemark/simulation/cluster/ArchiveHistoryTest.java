@@ -394,4 +394,57 @@ class ArchiveHistoryTest extends ArchiveScenario {
         .hasMessageContaining("--instance");
     new InstanceSelector(createReader(), List.of(live.getFirst().keys().instance())).requireOneSite(live);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void damagedOrMissingLastObjectStopsNoUpload(boolean isMissing) {
+    startWithLog(3);
+    appendAndArchive("a", 2);
+    String lastKey = listKeys("/entries/").getLast();
+
+    cluster.getObjectStore().getObjects().compute(lastKey, (_, bytes) -> isMissing ? null : new byte[bytes.length]);
+    appendAndArchive("b", 1);
+    rebootAllHosts();
+    appendAndArchive("c", 1);
+
+    assertThat(createReader().listManifests(LOG_NAME)).hasSize(1);
+    assertThat(prepareRestore(Long.MAX_VALUE).endOffset()).isEqualTo(4);
+  }
+
+  @Test
+  void backupOfARetiredDrillPinsTheOriginalAgain() {
+    startWithLog(1);
+    appendAndArchive("a", 2);
+    Manifest original = createReader().selectManifest(LOG_NAME, "");
+    awaitResult(deleteLog(log));
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+    appendAndArchive("drill", 1);
+    backUpAllNodes();
+    cluster.getNode(1).kill();
+    Retirement.retireInstance(createReader(), createReader().selectManifest(LOG_NAME, ""));
+    assertThat(listKeys("/restores/")).isEmpty();
+
+    restoreDisksAndReboot();
+    assertThat(Retirement.listPinKeys(createReader(), original.keys())).hasSize(1);
+
+    cluster.getNode(1).kill();
+    createReader().listManifests(LOG_NAME).stream().filter(manifest -> !manifest.keys().equals(original.keys()))
+        .forEach(fork -> Retirement.retireInstance(createReader(), fork));
+    assertThat(listKeys("/restores/")).isEmpty();
+  }
+
+  /** A known issue: hosts without their markers cannot be told from those of a copy. */
+  @Test
+  void expectedToFailPowerLossThatErasesEveryMarkerKeepsTheInstance() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+
+    cluster.getNode(1).losePower();
+    cluster.getNode(1).getMarkerStore().eraseMarker();
+    rebootAllHosts();
+    appendAndArchive("b", 1);
+
+    List<Manifest> manifests = createReader().listManifests(LOG_NAME);
+    assertThatThrownBy(() -> assertThat(manifests).hasSize(1)).isInstanceOf(AssertionError.class);
+  }
 }

@@ -239,22 +239,74 @@ class ArchiveRestoreTest extends ArchiveScenario {
     assertThatThrownBy(() -> assertThat(pinKeys).isEmpty()).isInstanceOf(AssertionError.class);
   }
 
-  /** A known issue: the log uploads nothing before it has copied every snapshot. */
-  @Test
-  void expectedToFailRestoredLogUploadsAlthoughASnapshotIsDamagedAfterItsVerification() {
+  @ParameterizedTest
+  @ValueSource(strings = {"/snapshots/", "/decisions/"})
+  void restoredLogUploadsAlthoughABlobIsDamagedAfterItsVerification(String directory) {
     startWithLog(1);
     appendAndArchive("a", 1);
     awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[1000]));
+    for (int count = 10; count < 80; count++) {
+      commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(count))));
+    }
     awaitResult(deleteLog(log));
     ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
-    cluster.getObjectStore().getObjects().get(listKeys("/snapshots/").getFirst())[500] ^= 1;
+    String key = listKeys(directory).getFirst();
+    String name = key.substring(key.indexOf(directory));
+    byte[] blob = cluster.getObjectStore().getObjects().get(key);
+    blob[500] ^= 1;
 
     log = awaitResult(startRestoredLog(restore));
-    appendValue(log, "b");
+    appendAndArchive("b", 2);
+    assertThat(prepareRestore(Long.MAX_VALUE).endOffset()).isEqualTo(3);
+    assertThat(listKeys(name)).hasSize(1);
+
+    blob[500] ^= 1;
+    cluster.runFor(TIMEOUT);
+    assertThat(listKeys(name)).hasSize(2);
+    assertThat(readArchive("")).containsExactly("a0", "b0", "b1");
+  }
+
+  @Test
+  void restoreToTheFloorAtTheStartOfASegmentUploads() {
+    startWithLog(1);
+    appendAndArchive("a", 4);
+    trimAndSweep(2);
+    awaitResult(deleteLog(log));
+
+    log = awaitResult(startRestoredLog(prepareRestore(2)));
+    appendAndArchive("b", 1);
+
+    assertThat(readArchive("")).containsExactly("b0");
+  }
+
+  @Test
+  void restoredLogThatLacksItsLastInheritedObjectKeepsItsLeader() {
+    startWithLog(3);
+    appendAndArchive("a", 2);
+    awaitResult(deleteLog(log));
+    ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
+    cluster.getObjectStore().getObjects().remove(listKeys("/entries/").getLast());
+
+    log = awaitResult(startRestoredLog(restore));
+    cluster.runFor(Duration.ofSeconds(1));
+    long term = cluster.getNode(1).findStatus(log.logId()).orElseThrow().term();
     cluster.runFor(TIMEOUT);
 
-    long archivedOffset = findState().flatMap(RetentionState::findArchive).orElseThrow().archived().offset();
-    assertThatThrownBy(() -> assertThat(archivedOffset).isEqualTo(2)).isInstanceOf(AssertionError.class);
+    assertThat(cluster.getNode(1).findStatus(log.logId()).orElseThrow().term()).isEqualTo(term);
+    assertThat(findState().flatMap(RetentionState::findArchive).orElseThrow().problem()).contains("is missing");
+  }
+
+  @Test
+  void restoreToAnOffsetIsRefusedIfTheSnapshotOfItsFloorIsLost() {
+    startWithLog(1);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "required")));
+    appendAndArchive("a", 2);
+    awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[1000]));
+    trimAndSweep(1);
+    appendAndArchive("b", 2);
+    listKeys("/snapshots/").forEach(cluster.getObjectStore().getObjects()::remove);
+
+    assertThatThrownBy(() -> prepareRestore(3)).hasMessageContainingAll("offset 3", "no snapshot", "floor 1");
   }
 
   /** Replaces the log by a restored one, whose replicas cannot read their restore point. */

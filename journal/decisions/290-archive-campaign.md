@@ -1,0 +1,21 @@
+# 290: Restores in the campaign and the model, and what stays open
+
+## Problem
+
+Only scripted scenarios covered forks and restores of an archive. The main campaign cannot: its invariants allow a log one
+history.
+
+## Decision
+
+`run-campaign --archive` is a second kind of run, with sites on separate networks and invariants on the store. It found
+[two](../bugs/archive/restore-at-floor-never-uploads.md) [bugs](../bugs/archive/backup-of-retired-instance.md). It has no
+partitioned logs or old formats, and prepares each restore in one step. `model/pins` interleaves those steps with a sweep.
+
+## Left open
+
+| Issue | Considered | Why it stays |
+| --- | --- | --- |
+| The pin of a restore that is killed before it creates its log | Expiring a pin that no founder has claimed, with a mark from each side | Nodes of 0.3.0 claim nothing, and a log whose nodes stay down would lose its records. That risks a loss to free space |
+| A power loss that erases every marker forks the log | Addresses or paths as the identity of a host | A copy on an isolated network has the same. Continuing the instance could delete the original's objects |
+| A grant that 0.3.0 revoked after its log stopped uploading | Omitting the grants of a manifest that is older than its cluster's others | An idle log with a valid grant has the same objects, so every idle log would lose its grants |
+| A restore to the end lacks the floor's snapshot, if that was replaced before its upload and its successor is not archived yet | Delaying the commit until it includes the successor | A backlog could then never be committed in steps |

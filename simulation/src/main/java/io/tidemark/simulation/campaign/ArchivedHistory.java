@@ -1,0 +1,38 @@
+package io.tidemark.simulation.campaign;
+
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.core.replica.Replica;
+import io.tidemark.core.retention.ArchiveState;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.cluster.SimulatedSite;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One history of an archived log, on the site that runs it.
+ *
+ * @param values those of the acknowledged records from offset 0 on, and of the one that is being appended
+ */
+record ArchivedHistory(SimulatedSite site, Response.LogLocation log, List<String> values) {
+  /** Returns the state of a leader that has applied all earlier entries. */
+  Optional<RetentionState> findState() {
+    return site.getNodes().stream().flatMap(node -> node.findReplica(log.logId()).stream())
+        .filter(replica -> replica.getRaft().getLeader() != null && replica.getRaft().getLeader().isReady())
+        .map(Replica::getRetention).findFirst();
+  }
+
+  Optional<ArchiveState> findArchive() {
+    return findState().flatMap(RetentionState::findArchive);
+  }
+
+  ArchiveKeys getInstance(ArchiveState archive) {
+    return ArchiveKeys.create(log.name(), site.getClusterId(), log.logId(), archive.epoch());
+  }
+
+  /** Returns whether the instance has committed an upload of its own. Until then, its source has its records. */
+  boolean hasUploaded(ArchiveState archive) {
+    return !archive.roots().isEmpty()
+        && archive.roots().getLast().slice().key().startsWith(getInstance(archive).getEntryDirectory());
+  }
+}
