@@ -107,7 +107,8 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     List<ArchiveRef> roots = limitRoots(store, manifest.roots(), tail);
     RetentionState retention = replay.getState().getRetention();
     if (roots.isEmpty() || retention.getFormatVersion() < FormatVersion.V3) {
-      throw new IllegalArgumentException("offset " + toOffset + " precedes the first archived state that can be restored; choose a later offset");
+      throw new IllegalArgumentException(
+          "offset " + toOffset + " precedes the first archived state that can be restored; choose a later offset");
     }
     // A cut that the archived entries lack has deleted nothing, unless it precedes the archive.
     boolean isPartial = tail.getIndex() < manifest.getRange().lastIndex();

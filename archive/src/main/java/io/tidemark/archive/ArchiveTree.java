@@ -1,8 +1,8 @@
 package io.tidemark.archive;
 
-import io.tidemark.archive.store.ArchiveException;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
@@ -67,8 +67,8 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
   }
 
   /**
-   * Fails if the store is another one, or an older copy: it must hold the last root, or without roots its marker. Damage
-   * must not stop the uploads, so a root is not needed if the newest manifest of {@code keys} shows it to be lost.
+   * Fails if the store is another one, or an older copy: it must hold the last root, or without roots its marker. A
+   * root that is damaged, or missing although the newest manifest of {@code keys} covers it, must not stop uploads.
    */
   public CompletableFuture<?> checkStore(ArchiveKeys keys) {
     if (!roots.isEmpty()) {

@@ -41,7 +41,7 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
   }
 
   /**
-   * Pins again what the retired {@code keys} and its retired sources had released, because a backup of it runs after all.
+   * Pins again what the retired {@code keys} and its retired sources had released, because a backup of it runs.
    * {@code forkPinKey} must be stored. It does nothing if {@code keys} is not retired.
    */
   public static CompletableFuture<Void> restorePins(ObjectStore store, ArchiveKeys keys, String forkPinKey) {

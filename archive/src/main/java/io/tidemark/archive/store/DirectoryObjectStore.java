@@ -1,14 +1,9 @@
 package io.tidemark.archive.store;
 
-import java.nio.channels.ClosedChannelException;
-import java.util.regex.Pattern;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.time.Instant;
-import java.time.Duration;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -17,11 +12,16 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Objects as files below a directory, which all nodes must share. */
@@ -149,7 +149,7 @@ final class DirectoryObjectStore extends PooledObjectStore {
   }
 
   private void deleteAbandonedFiles() {
-    for (Path file : temporaryFiles) {
+    for (Path file : List.copyOf(temporaryFiles)) {
       temporaryFiles.remove(file);
       try {
         if (Files.getLastModifiedTime(file).toInstant().isBefore(Instant.now().minus(TEMPORARY_FILE_TIMEOUT))) {

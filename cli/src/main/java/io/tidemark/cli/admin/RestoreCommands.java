@@ -223,7 +223,7 @@ public final class RestoreCommands {
       reader.listLogNames().stream().flatMap(name -> selector.listOtherClosed(name).stream())
           .collect(Collectors.groupingBy(manifest -> Partitions.getLogName(manifest.keys().logName())))
           .forEach((name, closed) -> {
-            if (!existingNames.contains(name)) {
+            if (!existingNames.contains(name) && !names.contains(name)) {
               client.getAdmin().reserveOffsets(name, computeEndOffset(closed));
             }
           });
@@ -235,7 +235,8 @@ public final class RestoreCommands {
               "Skipped log " + name + ", which exists.");
         } else if (!candidates.isEmpty()
             && candidates.stream().allMatch(manifest -> reader.isClosed(manifest) && !selector.isNamed(manifest))) {
-          client.getAdmin().reserveOffsets(name, computeEndOffset(candidates.stream().flatMap(selector::streamPartitions).toList()));
+          client.getAdmin().reserveOffsets(name,
+              computeEndOffset(candidates.stream().flatMap(selector::streamPartitions).toList()));
           printClosedLog(name, candidates.stream().allMatch(Manifest::deleted));
         } else {
           logs.add(selector.selectPartitions(name));

@@ -193,7 +193,8 @@ public final class ArchiveCommands {
         InstanceSelector selector = archive.createSelector(reader);
         // A damaged manifest of another cluster must not prevent the retirement.
         List<Manifest> sources = archive.listManifests(
-            archive.hasSelectors() ? selector : new InstanceSelector(reader, List.of(clusterId)), reader.listLogNames()).stream()
+            archive.hasSelectors() ? selector : new InstanceSelector(reader, List.of(clusterId)), reader.listLogNames())
+            .stream()
             .filter(source -> source.keys().isOfCluster(clusterId)
                 && (archive.hasSelectors() && force || Retirement.hasSuccessor(reader, source.keys())))
             .toList();

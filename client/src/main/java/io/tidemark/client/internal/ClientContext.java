@@ -3,7 +3,6 @@ package io.tidemark.client.internal;
 import io.netty.buffer.ByteBufAllocator;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;

@@ -251,7 +251,9 @@ class ArchiveIT {
       }
     }
     String instance;
+    String drillId;
     try (var drill = new TestCluster(options)) {
+      drillId = drill.getClient().getAdmin().describeCluster().clusterId();
       instance = drill.runCommand(restoreCommand).expectObjects().getLast().path("instance").asString();
       drill.runCommand("test\n".getBytes(UTF_8), "append orders").expectSuccess();
       awaitArchive(drill);
@@ -266,6 +268,11 @@ class ArchiveIT {
       assertThat(restored.runCommand("read orders --json").expectObjects()).hasSize(2);
       assertThat(restored.getClient().getAdmin().createLog("deleted").firstOffset()).isEqualTo(2);
       assertThat(restored.getClient().getAdmin().createLog("detached").firstOffset()).isGreaterThan(1L << 40);
+    }
+    try (var successor = new TestCluster(options)) {
+      successor.runCommand(restoreCommand, "--instance", drillId).expectSuccess();
+
+      assertThat(successor.getClient().getAdmin().createLog("deleted").firstOffset()).isEqualTo(2);
     }
   }
 

@@ -78,7 +78,8 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
         .<Response>map(state -> replica.createFailure(ErrorCode.REPLICA_UNAVAILABLE,
             "its deletion has begun, and waits for the last upload to its archive; to give that "
                 + "up, run 'log update' with --set archive-uri="
-                + (state.problem().isEmpty() ? "" : ". Uploads fail: " + state.problem())).toArchiveWait())
+                + (state.problem().isEmpty() ? "" : ". Uploads fail: " + state.problem()))
+            .toArchiveWait())
         .orElseGet(() -> getView().getEndMarks().isEmpty() ? Response.DONE
             : new ArchiveMessage.ArchiveClosed(
                 getView().getEndMarks().stream().map(mark -> mark.withHostId(resources.getHostId())).toList()));

@@ -1,8 +1,5 @@
 package io.tidemark.server.archive;
 
-import java.util.function.Predicate;
-import java.util.TreeSet;
-import java.util.Set;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.IndexExtension;
@@ -30,9 +27,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,7 +67,7 @@ final class ArchiveCoordinator {
   private final Predicate<String> isBlobVerified;
   private final Deque<UploadDispatcher.Task> entryTasks = new ArrayDeque<>();
   private final Map<String, UploadDispatcher.Task> blobTasks = new TreeMap<>();
-  /** The blobs that commits omit until this replica has them. A restore finds them in the source, if they are intact. */
+  /** The blobs that commits omit until this replica has them. A restore finds them in the source, if intact. */
   private final Set<String> deferredBlobNames = new TreeSet<>();
   private long plannedIndex;
 

@@ -1,6 +1,5 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.IdentifiedStore;
 import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;

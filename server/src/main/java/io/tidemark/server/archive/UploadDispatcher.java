@@ -1,6 +1,5 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.Futures;
 import io.tidemark.archive.SliceCache;
 import io.tidemark.core.consensus.FollowerStatus;

@@ -7,7 +7,6 @@ import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.read.RecordChunk;

@@ -1,7 +1,7 @@
 package io.tidemark.server.security;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.archive.AccessRestore;
 import io.tidemark.archive.ArchiveKeys;

@@ -1,12 +1,12 @@
 package io.tidemark.simulation.campaign;
 
-import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.ArchiveState;
 import io.tidemark.core.retention.ArchiveView;
 import io.tidemark.core.retention.PendingRestore;
@@ -46,7 +46,7 @@ public final class ArchiveRun {
   private static final String LOG_NAME = "orders";
   private static final String CONSUMER_NAME = "audit";
   private static final int MAX_RUNNING_SITE_COUNT = 3;
-  private static final Duration TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final long CHECK_INTERVAL_NANOS = 20_000_000;
   private static final List<ArchiveAction> WEIGHTED_ACTIONS = List.of(ArchiveAction.APPEND, ArchiveAction.APPEND,
       ArchiveAction.APPEND, ArchiveAction.APPEND, ArchiveAction.TRIM, ArchiveAction.TRIM, ArchiveAction.TRIM,
@@ -270,12 +270,14 @@ public final class ArchiveRun {
 
   private ArchiveRestore prepareRestore(ArchiveKeys source, ArchiveRestore.Target target) {
     return ArchiveRestore.prepareRestore(createReader(), source, target, new PendingRestore("operator", "simulation"),
-        Map.of(), random.nextLong(), runningHistories.getFirst().site().getClient().getAsyncClient().getEventLoop().getTimeMillis());
+        Map.of(), random.nextLong(),
+        runningHistories.getFirst().site().getClient().getAsyncClient().getEventLoop().getTimeMillis());
   }
 
   private void createRestoredLog(ArchiveRestore restore, List<String> values) {
     SimulatedSite site = startSite();
-    runUntil("the metadata log", () -> site.getNodes().stream().allMatch(node -> node.isActive(LogDescriptor.METADATA_LOG_ID)));
+    runUntil("the metadata log",
+        () -> site.getNodes().stream().allMatch(node -> node.isActive(LogDescriptor.METADATA_LOG_ID)));
     CompletableFuture<Response.LogLocation> log = site.getClient().getAsyncClient().createLog(LOG_NAME,
         restore.settings(), Optional.of(restore.firstOffset()), 0, TIMEOUT);
     if (random.nextBoolean()) {

@@ -1,6 +1,5 @@
 package io.tidemark.simulation.campaign;
 
-import java.util.function.Consumer;
 import io.tidemark.simulation.invariant.Coverage;
 import io.tidemark.simulation.invariant.InvariantViolation;
 import java.io.PrintStream;
@@ -16,6 +15,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import picocli.CommandLine;

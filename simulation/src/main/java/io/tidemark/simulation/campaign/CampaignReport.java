@@ -1,11 +1,11 @@
 package io.tidemark.simulation.campaign;
 
-import java.util.Arrays;
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.simulation.fault.FaultKind;
 import io.tidemark.simulation.invariant.Coverage;
 import io.tidemark.simulation.invariant.RarePath;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;

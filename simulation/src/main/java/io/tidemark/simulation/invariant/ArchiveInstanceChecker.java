@@ -95,7 +95,8 @@ public final class ArchiveInstanceChecker {
             instance + " has no manifest that reaches the reported offset " + values.size(), null));
     if (manifest.floorOffset() > highestTrimOffset) {
       throw new InvariantViolation("ArchivedIsRestorable",
-          instance + " has the floor " + manifest.floorOffset() + ", above the highest trim " + highestTrimOffset, null);
+          instance + " has the floor " + manifest.floorOffset() + ", above the highest trim " + highestTrimOffset,
+          null);
     }
     reader.visitRecords(manifest, manifest.floorOffset(), cursor -> {
       String value = new String(cursor.copyValue(), StandardCharsets.UTF_8).strip();

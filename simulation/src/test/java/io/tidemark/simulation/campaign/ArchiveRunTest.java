@@ -16,7 +16,8 @@ class ArchiveRunTest {
     LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(seed -> ArchiveRun.runSeed(seed, null))
         .forEach(result -> {
           result.failure().ifPresent(failure -> {
-            throw new AssertionError("replay it with simulation/run-campaign --archive --trace --seeds " + result.seed(),
+            throw new AssertionError(
+                "replay it with simulation/run-campaign --archive --trace --seeds " + result.seed(),
                 failure);
           });
           report.addResult(result);
