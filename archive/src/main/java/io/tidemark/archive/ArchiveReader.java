@@ -126,8 +126,8 @@ public final class ArchiveReader {
   /** Returns the checkpoint before the segment that holds {@code offset}, or else before the last segment. */
   RaftSnapshot readCheckpoint(Manifest manifest, long offset) {
     long lastIndex = manifest.getRange().lastIndex();
-    return readCheckpointAt(manifest, awaitResult(createTree(manifest)
-        .readObjectNode(range -> range.endOffset() > offset || range.lastIndex() == lastIndex)).checkpointIndex());
+    return awaitResult(
+        createTree(manifest).readCheckpoint(range -> range.endOffset() > offset || range.lastIndex() == lastIndex));
   }
 
   /** Returns the instance that stored the segment of {@link #readCheckpoint}. */
@@ -139,10 +139,9 @@ public final class ArchiveReader {
     return new ArchiveKeys(segments.get(0), segments.get(1));
   }
 
+  /** Returns the checkpoint at {@code index}, or the last one before it. */
   RaftSnapshot readCheckpointAt(Manifest manifest, long index) {
-    return awaitResult(createTree(manifest).readObjectNode(range -> range.lastIndex() > index)
-        .thenCompose(node -> SliceCache.loadSlice(store, node.checkpoint().orElseThrow()))
-        .thenApply(RaftSnapshot.CODEC::decode));
+    return awaitResult(createTree(manifest).readCheckpoint(range -> range.lastIndex() > index));
   }
 
   void visitFromIndex(Manifest manifest, long firstIndex, Predicate<Entry> visitor) {

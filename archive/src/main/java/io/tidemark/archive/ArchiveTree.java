@@ -58,12 +58,31 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
         }));
   }
 
-  /** Returns the checkpoint before the segment that holds the archived {@code offset}. */
+  /** Returns the last checkpoint before the archived {@code offset}. */
   public CompletableFuture<RaftSnapshot> readCheckpointBefore(long offset) {
-    return readObjectNode(range -> range.endOffset() > offset)
-        .thenCompose(node -> readObjectNode(range -> range.lastIndex() > node.checkpointIndex()))
-        .thenCompose(node -> SliceCache.loadSlice(store, node.checkpoint().orElseThrow()))
+    return readCheckpoint(range -> range.endOffset() > offset);
+  }
+
+  /** Returns the checkpoint from which the first object that {@code selects} accepts is replayed. */
+  CompletableFuture<RaftSnapshot> readCheckpoint(Predicate<ArchiveRange> selects) {
+    return findCheckpointNode(selects).thenCompose(node -> SliceCache.loadSlice(store, node.checkpoint().orElseThrow()))
         .thenApply(RaftSnapshot.CODEC::decode);
+  }
+
+  /** Returns the node that has {@link #readCheckpoint}. A segment lacks its own if a full disk had removed that. */
+  CompletableFuture<IndexNode> findCheckpointNode(Predicate<ArchiveRange> selects) {
+    return readObjectNode(selects).thenCompose(node -> {
+      if (node.checkpoint().isPresent()) {
+        return CompletableFuture.completedFuture(node);
+      }
+      long firstIndex = node.children().getFirst().range().firstIndex();
+      if (firstIndex <= roots.getFirst().range().firstIndex()) {
+        throw new ArchiveException(ArchiveException.Kind.DAMAGED, store.getUri(), roots.getFirst().slice().key(),
+            "the first object has no state checkpoint");
+      }
+      long index = Math.min(node.checkpointIndex() + 1, firstIndex - 1);
+      return findCheckpointNode(range -> range.lastIndex() >= index);
+    });
   }
 
   /**

@@ -93,7 +93,7 @@ public final class GarbageCollector {
   private static CompletableFuture<Long> findExpiredIndex(Input input) {
     ArchiveState archive = input.archive();
     long expiredOffset = Math.max(archive.expiredOffset(), archive.missingEndOffset());
-    return input.tree().readObjectNode(
+    return input.tree().findCheckpointNode(
         range -> range.endOffset() > expiredOffset || range.lastIndex() == archive.archived().index())
         .thenApply(IndexNode::checkpointIndex);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.archive;
 
+import java.util.TreeMap;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Names;
@@ -101,9 +102,14 @@ public final class InstanceSelector {
 
   /**
    * Throws unless a selector was given, or {@code sources} are of one site that has not taken its cluster id over from
-   * another. Otherwise a cluster that still runs may share the id of the lost one.
+   * another. Otherwise a cluster that still runs may share the id of the lost one. A selected site must have one
+   * history of each log.
    */
   public void requireOneSite(List<Manifest> sources) {
+    // A copy that runs on one former host of its original has the same site.
+    sources.stream().filter(source -> !isNamed(source) && selectors.contains(getSiteName(source)))
+        .collect(Collectors.groupingBy(source -> source.descriptor().logId(), TreeMap::new, Collectors.toList()))
+        .values().forEach(same -> requireOne(same.getFirst().keys().logName(), omitReplaced(same), same));
     if (selectors.isEmpty() && (sources.stream().map(this::getSiteName).distinct().count() > 1
         || sources.stream().anyMatch(this::isCopyOfOtherSite))) {
       throw new IllegalArgumentException("several sites may have used the cluster id "

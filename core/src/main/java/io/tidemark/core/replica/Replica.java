@@ -286,6 +286,10 @@ public final class Replica {
   }
 
   private String describeTrustAdvice() {
+    if (descriptor.isRestored() && raft.getWatermarks().getDurable().getIndex() == 0) {
+      return "; this replica of a restored log is empty, and cannot lead it. If all are, run 'tidemark log delete', and"
+          + " restore the log from its archive again";
+    }
     return (raft.isRolledBack() ? "; this disk was emptied, restored or damaged" : "")
         + ". If the missing nodes or disks cannot return, continue from the most complete copy present, losing any"
         + " acknowledged record that it lacks: tidemark log trust-disks " + descriptor.name() + " --reason TEXT";

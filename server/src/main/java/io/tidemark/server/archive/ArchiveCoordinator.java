@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.IndexExtension;
@@ -70,6 +71,8 @@ final class ArchiveCoordinator {
   /** The blobs that commits omit until this replica has them. A restore finds them in the source, if intact. */
   private final Set<String> deferredBlobNames = new TreeSet<>();
   private long plannedIndex;
+  /** That of the last archived object. This replica's segment can start earlier, if a full disk has merged two. */
+  private long minCheckpointIndex;
 
   /** The last entry that is a reason to upload. The archive's own commands are none, or no log would be idle. */
   private long dueIndex;
@@ -199,6 +202,26 @@ final class ArchiveCoordinator {
 
   private void onInstanceClaimed() {
     ArchiveState state = archive.findState().orElseThrow();
+    if (state.roots().isEmpty()) {
+      startUploads(0);
+    } else {
+      archive.runOnTree(tree -> tree.readObjectNode(range -> range.lastIndex() == state.archived().index()),
+          node -> startUploads(node.checkpointIndex()), failure -> {
+            if (failure.code() == ErrorCode.CORRUPT_DATA) {
+              startUploads(0);
+            } else if (isCurrent()) {
+              failCommit(failure);
+            }
+          });
+    }
+  }
+
+  private void startUploads(long lastCheckpointIndex) {
+    if (!isCurrent()) {
+      return;
+    }
+    ArchiveState state = archive.findState().orElseThrow();
+    minCheckpointIndex = lastCheckpointIndex;
     plannedIndex = state.roots().isEmpty()
         ? replica.getExtent().findSegmentStart(state.archived().offset()).getIndex()
         : state.archived().index();
@@ -263,8 +286,9 @@ final class ArchiveCoordinator {
                 + "; transfer the leadership");
         return;
       }
+      claim.refreshHosts();
       entryTasks.add(new UploadDispatcher.Task(new ArchiveMessage.UploadEntries(replica.getLogId(), term, epoch,
-          start.getIndex(), plannedIndex + 1, end.getIndex()), end.bytePosition() - start.bytePosition()));
+          Math.max(start.getIndex(), minCheckpointIndex), plannedIndex + 1, end.getIndex()), end.bytePosition() - start.bytePosition()));
       plannedIndex = end.getIndex();
       intervalStartNanos = replica.getNanoTime();
     }

@@ -1,5 +1,7 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.core.log.SegmentTable;
+import io.tidemark.protocol.FormatVersion;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchivedBlob;
@@ -163,13 +165,23 @@ final class ArchiveUploader {
     }
 
     private CompletableFuture<Optional<RaftSnapshot>> readCheckpoint() {
-      if (nextIndex != request.checkpointIndex() + 1) {
+      if (nextIndex != request.checkpointIndex() + 1 || omitsCheckpoint()) {
         return CompletableFuture.completedFuture(Optional.empty());
       }
       CompletableFuture<Optional<RaftSnapshot>> checkpoint = new CompletableFuture<>();
       replica.context().store().readCheckpoint(request.checkpointIndex(), checkpoint::complete);
       return checkpoint.thenApply(
           found -> Optional.of(found.orElseThrow(() -> createUnreadable("checkpoint " + request.checkpointIndex()))));
+    }
+
+    /** A full disk removes some checkpoints. A restore then replays from an earlier one, which the archive must have. */
+    private boolean omitsCheckpoint() {
+      SegmentTable segments = replica.getRaft().getSegments();
+      return replica.getState().getFormatVersion() >= FormatVersion.V4
+          && !archive.findState().orElseThrow().roots().isEmpty()
+          && segments.getFirstStart().getIndex() < request.checkpointIndex()
+          && segments.getLastStart().getIndex() > request.checkpointIndex()
+          && segments.getStarts().stream().noneMatch(start -> start.getIndex() == request.checkpointIndex());
     }
 
     private CompletableFuture<Boolean> readBlock(EntryObjectBuilder builder) {

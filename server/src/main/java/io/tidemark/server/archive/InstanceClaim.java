@@ -79,6 +79,11 @@ final class InstanceClaim {
         }, onFailure)), failure -> onUnreadableManifest(failure, getGenerationId() == 0));
   }
 
+  /** Precedes an upload, so that its manifest names the present hosts. */
+  void refreshHosts() {
+    hosts.refreshIds();
+  }
+
   /** Returns the writer of the next manifest. Nodes of format 3 report no host, so until the upgrade there is none. */
   Optional<ManifestWriter> describeWriter() {
     var _ = hosts.queryVoters();

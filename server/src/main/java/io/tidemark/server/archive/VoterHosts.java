@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import java.util.function.Predicate;
 import io.tidemark.archive.Futures;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.ManifestWriter;
@@ -20,7 +21,7 @@ final class VoterHosts {
   private final ReplicaAccess replica;
   private final Map<Integer, Long> reportedIdsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> inheritedIdsByNodeId = new TreeMap<>();
-  private CompletableFuture<?> survey = CompletableFuture.completedFuture(null);
+  private final Map<Integer, CompletableFuture<?>> queriesByNodeId = new TreeMap<>();
 
   VoterHosts(ArchiveAccess archive) {
     replica = archive.replica();
@@ -29,11 +30,12 @@ final class VoterHosts {
 
   /** Asks the voters that have not answered yet. Completes normally, on the event loop. */
   CompletableFuture<?> queryVoters() {
-    if (survey.isDone() && replica.context().nodeDirectory().getClusterFormat() >= FormatVersion.V4) {
-      survey = Futures.runInParallel(replica.context().nodeDirectory().listDialedNodes(replica.getRaft().getMembership()
-          .voters().stream().filter(nodeId -> !reportedIdsByNodeId.containsKey(nodeId)).toList()), this::queryVoter);
-    }
-    return survey;
+    return queryVoters(nodeId -> !reportedIdsByNodeId.containsKey(nodeId));
+  }
+
+  /** Asks all other voters again, because a node can move to another host during a leadership. */
+  void refreshIds() {
+    var _ = queryVoters(nodeId -> nodeId != replica.getNodeId());
   }
 
   /** Returns whether enough voters have answered that a manifest of these hosts would name one of them. */
@@ -41,8 +43,17 @@ final class VoterHosts {
     return replica.getRaft().getMembership().isQuorum(reportedIdsByNodeId::containsKey);
   }
 
+  /**
+   * Returns whether these hosts wrote {@code manifest}. One common host is no proof, since a copy of the cluster can run
+   * on a host that the original has left.
+   */
   boolean includesWriterOf(Manifest manifest) {
-    return reportedIdsByNodeId.values().stream().anyMatch(manifest::isOfHost);
+    long commonCount = reportedIdsByNodeId.values().stream().filter(manifest::isOfHost).count();
+    long otherCount = manifest.writer().map(ManifestWriter::hostIdsByNodeId).stream()
+        .flatMap(writerIds -> reportedIdsByNodeId.entrySet().stream()
+            .filter(host -> writerIds.containsKey(host.getKey()) && !manifest.isOfHost(host.getValue())))
+        .count();
+    return commonCount > otherCount && (manifest.writer().isEmpty() || hasQuorum() || !canQuery());
   }
 
   /** Takes the ids of the voters that do not answer from an earlier manifest of the same hosts. */
@@ -56,6 +67,18 @@ final class VoterHosts {
     idsByNodeId.keySet().removeIf(
         nodeId -> nodeId != replica.getNodeId() && !replica.getRaft().getMembership().voters().contains(nodeId));
     return idsByNodeId;
+  }
+
+  private boolean canQuery() {
+    return replica.context().nodeDirectory().getClusterFormat() >= FormatVersion.V4;
+  }
+
+  private CompletableFuture<?> queryVoters(Predicate<Integer> isSelected) {
+    List<Integer> nodeIds =
+        replica.getRaft().getMembership().voters().stream().filter(isSelected.and(_ -> canQuery())).toList();
+    return Futures.runInParallel(replica.context().nodeDirectory().listDialedNodes(nodeIds),
+        voter -> queriesByNodeId.compute(voter.nodeId(),
+            (_, query) -> query == null || query.isDone() ? queryVoter(voter) : query));
   }
 
   private CompletableFuture<?> queryVoter(NodeInfo voter) {

@@ -388,7 +388,7 @@ public final class LogReplica {
       stopped.complete(null);
       return;
     }
-    InitialCheckpoints.loadCheckpoint(descriptor, services.archives()).whenCompleteAsync((initial, error) -> {
+    InitialCheckpoints.loadCheckpoint(descriptor, services.archives(), loop).whenCompleteAsync((initial, error) -> {
       if (error == null) {
         openStore(permission, Optional.of(initial));
       } else {

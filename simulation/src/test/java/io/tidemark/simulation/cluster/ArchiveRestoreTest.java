@@ -43,6 +43,24 @@ class ArchiveRestoreTest extends ArchiveScenario {
   }
 
   @Test
+  void lateFounderCopiesFromItsPeersIfTheRestorePointIsGone() {
+    startWithLog(3);
+    appendAndArchive("a", 2);
+    awaitResult(deleteLog(log));
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNode(3).kill();
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+    appendAndArchive("b", 1);
+    listKeys("/restores/").forEach(cluster.getObjectStore().getObjects()::remove);
+
+    cluster.getNode(3).start();
+    cluster.runFor(TIMEOUT);
+
+    assertThat(cluster.getNode(3).isActive(log.logId())).isTrue();
+    assertThat(readValues(log, 3)).hasSize(3);
+  }
+
+  @Test
   void trustedEmptyDisksElectNoLeaderOfARestoredLog() {
     startWithLog(1);
     appendAndArchive("a", 2);
@@ -56,6 +74,10 @@ class ArchiveRestoreTest extends ArchiveScenario {
     }
     rebootAllHosts();
     cluster.pollUntil("the empty replica runs", () -> cluster.getNode(1).findReplica(log.logId()).isPresent());
+    cluster.runFor(Duration.ofSeconds(5));
+    assertThat(cluster.getNode(1).findStatus(log.logId()).orElseThrow().waitingFor()).contains("restore the log")
+        .doesNotContain("trust-disks");
+
     // This call is retried, so it replaces the connection from before the reboot.
     cluster.listNodes();
 
