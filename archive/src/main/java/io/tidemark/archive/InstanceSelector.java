@@ -1,6 +1,5 @@
 package io.tidemark.archive;
 
-import java.util.TreeMap;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Names;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -61,9 +61,6 @@ public final class Limits {
   /** Ends the message of an {@code OVERLOADED} for a creation that has waited for other logs to release space. */
   public static final String SPACE_WAIT_ADVICE = "check that each has a leader with 'log status'";
 
-  /** Part of the message of a {@code REPLICA_UNAVAILABLE} whose cause is the archive, and not a replica. */
-  public static final String ARCHIVE_WAIT = "waiting for the archive: ";
-
   /** The most logs that a read proxy names in one announcement. */
   public static final int MAX_ANNOUNCED_LOG_COUNT = 256;
 

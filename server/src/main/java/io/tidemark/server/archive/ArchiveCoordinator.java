@@ -1,6 +1,5 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.protocol.ErrorCode;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.IndexExtension;
@@ -14,6 +13,7 @@ import io.tidemark.core.retention.ArchiveState;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.LeaderCommand;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.Failure;
@@ -255,6 +255,11 @@ final class ArchiveCoordinator {
     }
   }
 
+  private void onHostsChanged() {
+    markDue(replica.getVisibleTail().getIndex());
+    replica.context().requestDeadlineCheck();
+  }
+
   private void markDue(long index) {
     if (dueIndex <= plannedIndex) {
       intervalStartNanos = replica.getNanoTime();
@@ -286,9 +291,10 @@ final class ArchiveCoordinator {
                 + "; transfer the leadership");
         return;
       }
-      claim.refreshHosts();
+      claim.refreshHosts(this::onHostsChanged);
       entryTasks.add(new UploadDispatcher.Task(new ArchiveMessage.UploadEntries(replica.getLogId(), term, epoch,
-          Math.max(start.getIndex(), minCheckpointIndex), plannedIndex + 1, end.getIndex()), end.bytePosition() - start.bytePosition()));
+          Math.max(start.getIndex(), minCheckpointIndex), plannedIndex + 1, end.getIndex()),
+          end.bytePosition() - start.bytePosition()));
       plannedIndex = end.getIndex();
       intervalStartNanos = replica.getNanoTime();
     }

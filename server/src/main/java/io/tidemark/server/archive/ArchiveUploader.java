@@ -1,7 +1,5 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.core.log.SegmentTable;
-import io.tidemark.protocol.FormatVersion;
 import io.netty.buffer.ByteBufUtil;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchivedBlob;
@@ -11,8 +9,10 @@ import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.log.ReadTarget;
+import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.retention.BlobNames;
 import io.tidemark.core.retention.DecisionLog;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ArchiveRef;

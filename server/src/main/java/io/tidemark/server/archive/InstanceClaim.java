@@ -79,9 +79,9 @@ final class InstanceClaim {
         }, onFailure)), failure -> onUnreadableManifest(failure, getGenerationId() == 0));
   }
 
-  /** Precedes an upload, so that its manifest names the present hosts. */
-  void refreshHosts() {
-    hosts.refreshIds();
+  /** Runs {@code onChanged} if the next manifest would name other hosts than now. */
+  void refreshHosts(Runnable onChanged) {
+    hosts.refreshIds(guardStep(onChanged));
   }
 
   /** Returns the writer of the next manifest. Nodes of format 3 report no host, so until the upgrade there is none. */

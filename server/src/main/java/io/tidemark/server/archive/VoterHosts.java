@@ -1,6 +1,5 @@
 package io.tidemark.server.archive;
 
-import java.util.function.Predicate;
 import io.tidemark.archive.Futures;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.ManifestWriter;
@@ -11,8 +10,12 @@ import io.tidemark.server.service.ReplicaAccess;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The host ids of a log's voters, as one leadership learns them. */
 final class VoterHosts {
@@ -21,7 +24,7 @@ final class VoterHosts {
   private final ReplicaAccess replica;
   private final Map<Integer, Long> reportedIdsByNodeId = new TreeMap<>();
   private final Map<Integer, Long> inheritedIdsByNodeId = new TreeMap<>();
-  private final Map<Integer, CompletableFuture<?>> queriesByNodeId = new TreeMap<>();
+  private final Map<Integer, CompletableFuture<Boolean>> queriesByNodeId = new TreeMap<>();
 
   VoterHosts(ArchiveAccess archive) {
     replica = archive.replica();
@@ -30,12 +33,22 @@ final class VoterHosts {
 
   /** Asks the voters that have not answered yet. Completes normally, on the event loop. */
   CompletableFuture<?> queryVoters() {
-    return queryVoters(nodeId -> !reportedIdsByNodeId.containsKey(nodeId));
+    return queryVoters(nodeId -> !reportedIdsByNodeId.containsKey(nodeId), _ -> {});
   }
 
-  /** Asks all other voters again, because a node can move to another host during a leadership. */
-  void refreshIds() {
-    var _ = queryVoters(nodeId -> nodeId != replica.getNodeId());
+  /**
+   * Asks all other voters again, because a node can move to another host during a leadership. The first query after a
+   * move fails with the connection to the former host, so it is repeated.
+   */
+  void refreshIds(Runnable onChanged) {
+    Map<Integer, Long> previous = getIdsByNodeId();
+    Set<Integer> answeredIds = new TreeSet<>(Set.of(replica.getNodeId()));
+    queryVoters(nodeId -> !answeredIds.contains(nodeId), answeredIds::add)
+        .thenCompose(_ -> queryVoters(nodeId -> !answeredIds.contains(nodeId), _ -> {})).thenRun(() -> {
+          if (!getIdsByNodeId().equals(previous)) {
+            replica.scheduleTask(0, onChanged);
+          }
+        });
   }
 
   /** Returns whether enough voters have answered that a manifest of these hosts would name one of them. */
@@ -73,21 +86,26 @@ final class VoterHosts {
     return replica.context().nodeDirectory().getClusterFormat() >= FormatVersion.V4;
   }
 
-  private CompletableFuture<?> queryVoters(Predicate<Integer> isSelected) {
+  private CompletableFuture<?> queryVoters(Predicate<Integer> isSelected, Consumer<Integer> onAnswer) {
     List<Integer> nodeIds =
         replica.getRaft().getMembership().voters().stream().filter(isSelected.and(_ -> canQuery())).toList();
     return Futures.runInParallel(replica.context().nodeDirectory().listDialedNodes(nodeIds),
-        voter -> queriesByNodeId.compute(voter.nodeId(),
-            (_, query) -> query == null || query.isDone() ? queryVoter(voter) : query));
+        voter -> queriesByNodeId
+            .compute(voter.nodeId(), (_, query) -> query == null || query.isDone() ? queryVoter(voter) : query)
+            .thenAccept(hasAnswered -> {
+              if (hasAnswered) {
+                onAnswer.accept(voter.nodeId());
+              }
+            }));
   }
 
-  private CompletableFuture<?> queryVoter(NodeInfo voter) {
-    CompletableFuture<Void> answered = new CompletableFuture<>();
+  private CompletableFuture<Boolean> queryVoter(NodeInfo voter) {
+    CompletableFuture<Boolean> answered = new CompletableFuture<>();
     replica.callPeer(voter, new ArchiveMessage.DescribeHost(replica.getLogId()), List.of(), TIMEOUT, (response, _) -> {
       if (response instanceof ArchiveMessage.HostDescribed host) {
         reportedIdsByNodeId.put(voter.nodeId(), host.hostId());
       }
-      answered.complete(null);
+      answered.complete(response instanceof ArchiveMessage.HostDescribed);
     });
     return answered;
   }

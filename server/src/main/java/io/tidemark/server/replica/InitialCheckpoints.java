@@ -1,13 +1,13 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.server.loop.EventLoopContext;
-import io.tidemark.protocol.message.Query;
-import java.time.Duration;
 import io.tidemark.archive.RestorePoint;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.RaftSnapshot;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.runtime.ArchiveResources;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

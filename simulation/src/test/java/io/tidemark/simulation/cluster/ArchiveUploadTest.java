@@ -56,7 +56,7 @@ class ArchiveUploadTest extends ArchiveScenario {
     cluster.getNode(3).losePower();
     cluster.getNode(3).getMarkerStore().eraseMarker();
     cluster.getNode(3).start();
-    cluster.runFor(Duration.ofSeconds(5));
+    cluster.runFor(TIMEOUT);
 
     assertThat(createReader().selectManifest(LOG_NAME, "").writer().orElseThrow().hostIdsByNodeId()).hasSize(3)
         .doesNotContainValue(formerHostId);

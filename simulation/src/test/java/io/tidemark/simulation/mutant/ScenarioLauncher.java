@@ -22,7 +22,8 @@ final class ScenarioLauncher {
           "io.tidemark.simulation.disk.SharedSegmentsTest", "io.tidemark.simulation.cluster.LateCommandTest",
           "io.tidemark.simulation.cluster.RestoredOffsetTest", "io.tidemark.simulation.cluster.RestoredConsumerTest",
           "io.tidemark.simulation.cluster.PartitionPolicyTest", "io.tidemark.simulation.cluster.ArchiveRestoreTest",
-          "io.tidemark.simulation.cluster.ArchiveHistoryTest", "io.tidemark.simulation.cluster.MissingRecordsTest", "io.tidemark.simulation.cluster.ArchiveUploadTest");
+          "io.tidemark.simulation.cluster.ArchiveHistoryTest", "io.tidemark.simulation.cluster.MissingRecordsTest",
+          "io.tidemark.simulation.cluster.ArchiveUploadTest");
 
   private ScenarioLauncher() {}
 
