@@ -44,9 +44,9 @@ public record Failure(ErrorCode code, String message, int leaderId, Optional<Mis
     return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, true, waitsForArchive);
   }
 
-  /** Returns this cause as that of a command which may have taken effect. */
-  public Failure toUnknownOutcome() {
-    return new Failure(ErrorCode.OUTCOME_UNKNOWN, message, 0, Optional.empty(), 0, false, waitsForArchive);
+  /** Returns a failure with the same cause, and without the details that belong to the present code. */
+  public Failure withCode(ErrorCode newCode) {
+    return new Failure(newCode, message, 0, Optional.empty(), 0, false, waitsForArchive);
   }
 
   /** Returns this failure as one that lasts until an archive is available. */

@@ -174,7 +174,7 @@ final class ArchiveUploader {
           found -> Optional.of(found.orElseThrow(() -> createUnreadable("checkpoint " + request.checkpointIndex()))));
     }
 
-    /** A full disk removes some checkpoints. A restore then replays from an earlier one, which the archive must have. */
+    /** A full disk removes some checkpoints. A restore then replays from an earlier one in the archive. */
     private boolean omitsCheckpoint() {
       SegmentTable segments = replica.getRaft().getSegments();
       return replica.getState().getFormatVersion() >= FormatVersion.V4

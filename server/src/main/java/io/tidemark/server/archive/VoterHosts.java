@@ -57,7 +57,7 @@ final class VoterHosts {
   }
 
   /**
-   * Returns whether these hosts wrote {@code manifest}. One common host is no proof, since a copy of the cluster can run
+   * Returns whether these hosts wrote {@code manifest}. One common host is no proof, since a copy can run
    * on a host that the original has left.
    */
   boolean includesWriterOf(Manifest manifest) {

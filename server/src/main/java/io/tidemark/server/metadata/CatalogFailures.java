@@ -17,7 +17,7 @@ public final class CatalogFailures {
       case IllegalArgumentException e -> Failure.of(ErrorCode.INVALID_ARGUMENT, String.valueOf(e.getMessage()));
       case TidemarkException e when e.getFailure().conclusive() -> e.getFailure();
       case TidemarkException e -> switch (e.getCode()) {
-        case OUTCOME_UNKNOWN -> Failure.of(ErrorCode.NOT_LEADER, e.getFailure().message());
+        case OUTCOME_UNKNOWN -> e.getFailure().withCode(ErrorCode.NOT_LEADER);
         case NO_QUORUM, UNREACHABLE, CLOSED -> Failure.of(ErrorCode.REPLICA_UNAVAILABLE, e.getFailure().message());
         default -> e.getFailure();
       };

@@ -154,7 +154,7 @@ public final class MetadataLog implements SubscriptionListener {
   /** Makes a failure of {@code step} an unknown outcome, because an earlier step of its command has taken effect. */
   static <T> CompletableFuture<T> afterFirstStep(CompletableFuture<T> step) {
     return step.exceptionally(error -> {
-      throw TidemarkException.of(Failures.unwrapFailure(error).toUnknownOutcome());
+      throw TidemarkException.of(Failures.unwrapFailure(error).withCode(ErrorCode.OUTCOME_UNKNOWN));
     });
   }
 
