@@ -111,6 +111,18 @@ class ProduceTest {
   }
 
   @Test
+  void acceptsANewEpochOfStreamsWhichRepeatsItsRecordsOnPurpose() throws IOException {
+    expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
+    reconnect();
+    client.setClientId("copier-1234-StreamThread-1-producer");
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(produceBatch(client, log, createBatchAt(10, producerId, 1, 0, "a")).baseOffset()).isEqualTo(1);
+    }
+    expectError(createBatchAt(10, producerId, 0, 1, "b"), Errors.UNKNOWN_SERVER_ERROR, "Create a new producer");
+    assertThat(cluster.getEndOffset(log)).isEqualTo(2);
+  }
+
+  @Test
   void acceptsANewEpochWithNewerRecordsAndFencesThePreviousOne() throws IOException {
     expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
     reconnect();

@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class ProduceHandler {
   /** Lets the response leave first. */
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
   private static final String DEAD_LETTER_CLIENT_ID_PREFIX = "connector-dlq-producer-";
+  private static final Pattern STREAMS_CLIENT_ID = Pattern.compile("-StreamThread-[0-9]+-producer$");
   public static final String NO_TRANSACTIONS = "Tidemark has no transactions; remove transactional.id";
 
   private record Options(Request request, boolean isTransactional, int acks, int timeoutMillis) {}
@@ -184,7 +186,7 @@ public final class ProduceHandler {
       return acksZeroProducer.submitBatch(location, bytes, header.recordCount(),
           options.acks() == 0 ? AcksZeroProducer.computeMaxStallNanos(options.timeoutMillis()) : Long.MAX_VALUE);
     }
-    return submitBatch(location, bytes, header);
+    return submitBatch(options.request(), location, bytes, header);
   }
 
   /**
@@ -214,7 +216,8 @@ public final class ProduceHandler {
     }, caller.getChannel());
   }
 
-  private CompletableFuture<Response> submitBatch(Response.LogLocation location, ByteBuf bytes, ProducerHeader header) {
+  private CompletableFuture<Response> submitBatch(Request request, Response.LogLocation location, ByteBuf bytes,
+      ProducerHeader header) {
     long logId = location.logId();
     if (header.producerId() < 0 || header.epoch() == 0 || header.sequence() != 0) {
       if (software == ClientSoftware.JAVA && header.producerId() >= 0) {
@@ -227,8 +230,29 @@ public final class ProduceHandler {
     return Futures
         .chainResponse(caller.getChannel().submitRequest(new LogRequest.Inspect(logId, new Query.GetOffsets())),
             Response.Offsets.class, _ -> caller.describeProducer(logId, header.producerId())
-                .thenComposeAsync(state -> startEpoch(location, bytes, header, state), caller.getChannel()))
+                .thenComposeAsync(state -> isStreams(request)
+                    ? startStreamsEpoch(location, bytes, header, state.window())
+                    : startEpoch(location, bytes, header, state), caller.getChannel()))
         .whenComplete((_, _) -> bytes.release());
+  }
+
+  private static boolean isStreams(Request request) {
+    return STREAMS_CLIENT_ID.matcher(request.getClientId()).find();
+  }
+
+  /**
+   * After a failed send, Streams processes its uncommitted records again with the same producer and timestamps. That is
+   * no retry, so the epoch is accepted whatever it repeats. It is retried if an earlier batch is stored meanwhile.
+   */
+  private CompletableFuture<Response> startStreamsEpoch(Response.LogLocation location, ByteBuf bytes,
+      ProducerHeader header, ProducerWindow window) {
+    if (window.baseOffsets().isEmpty() || window.epoch() >= header.epoch()) {
+      return checkAndSubmit(location, bytes, header, window);
+    }
+    return submitToLog(location, bytes, header, window.endOffset())
+        .thenApply(response -> response instanceof Failure failure && failure.code() == ErrorCode.SESSION_EXPIRED
+            ? Failure.of(ErrorCode.OVERLOADED, "a batch has overtaken the start of epoch " + header.epoch())
+            : response);
   }
 
   private CompletableFuture<Response> startEpoch(Response.LogLocation location, ByteBuf bytes, ProducerHeader header,
@@ -343,7 +367,8 @@ public final class ProduceHandler {
     }
     KafkaError error = switch (failure.code()) {
       case NOT_LEADER, REPLICA_UNAVAILABLE -> KafkaError.NOT_LEADER_OR_FOLLOWER;
-      case SESSION_EXPIRED -> KafkaError.PRODUCER_FENCED;
+      // Streams takes PRODUCER_FENCED for a migrated task, and joins again with the same producer for ever.
+      case SESSION_EXPIRED -> isStreams(request) ? KafkaError.UNKNOWN_SERVER_ERROR : KafkaError.PRODUCER_FENCED;
       // The client raises its epoch and sends the batch again.
       case SESSION_FENCED -> KafkaError.UNKNOWN_PRODUCER_ID;
       case OUTCOME_UNKNOWN -> KafkaError.INVALID_RECORD;

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * records, and OUT_OF_ORDER_SEQUENCE_NUMBER (45) because they react by sending stored records again.
  */
 public enum KafkaError {
+  UNKNOWN_SERVER_ERROR(-1),
   NONE(0),
   UNKNOWN_TOPIC_OR_PARTITION(3),
   LEADER_NOT_AVAILABLE(5),
