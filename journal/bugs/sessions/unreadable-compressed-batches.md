@@ -11,7 +11,7 @@ with a 256 MiB window, and at an empty LZ4 block. Thousands of empty gzip member
 outside the zstd window, and unknown snappy stream versions. Readers keep the lenient mode, so stored batches stay readable. gzip members
 are parsed in a loop, because `GZIPInputStream` recurses and hides where a member ends.
 
-**Cost.** A zstd batch that is larger than its window is decompressed twice at the leader. Such batches that are already stored still stop
-the Kafka clients that they stopped before.
+**Cost.** A zstd batch that is larger than its window is decompressed twice at the leader. A Kafka fetch serves such a batch that 0.1.0 stored uncompressed, and alone.
+To find them it decompresses the compressed backlog of each log that 0.1.0 created, which its id shows. A field in `Subscribed` would be more exact, but would burden every native read.
 
-**Test.** `PortableCompressionTest`.
+**Test.** `PortableCompressionTest`, `FetchBufferTest`.

@@ -1,6 +1,7 @@
 package io.tidemark.kafka.access;
 
 import io.tidemark.kafka.wire.ClientSoftware;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.model.Address;
@@ -36,7 +37,8 @@ public record ProxyBrokers(NativeChannel channel, ClientSoftware software) {
       return CompletableFuture.completedFuture(List.of());
     }
     return channel.submitRequest(new NodeRequest.DescribeCluster(Optional.of(new NodeRequest.ProxySearch(false, ""))))
-        .thenApply(response -> response instanceof ReadResponse.ProxyList list ? selectBrokers(list) : List.of());
+        .thenApply(response -> response instanceof ReadResponse.ProxyList list
+            ? selectBrokers(list, channel.getPeerHost()) : List.of());
   }
 
   /** Completes with the proxy from which a consumer in {@code rack}, which may be empty, should fetch. */
@@ -45,10 +47,12 @@ public record ProxyBrokers(NativeChannel channel, ClientSoftware software) {
         .filter(broker -> broker.isCurrent() && (broker.isOnSameHost() || broker.rack().equals(rack))).findFirst());
   }
 
-  private List<Broker> selectBrokers(ReadResponse.ProxyList list) {
+  /** A proxy from before format 4 is omitted: it would serve a stale position in a restored log. */
+  static List<Broker> selectBrokers(ReadResponse.ProxyList list, String clientHost) {
     // Rendezvous hashing divides the hosts among the proxies, and moves few of them when one stops.
-    long hostHash = (long) channel.getPeerHost().hashCode() << Integer.SIZE;
-    List<Broker> ranked = list.proxies().stream().filter(proxy -> proxy.kafkaAddress().isPresent())
+    long hostHash = (long) clientHost.hashCode() << Integer.SIZE;
+    List<Broker> ranked = list.proxies().stream()
+        .filter(proxy -> proxy.kafkaAddress().isPresent() && proxy.formatVersion() >= FormatVersion.V4)
         .map(proxy -> createBroker(proxy, list.sameHostAddresses().contains(proxy.address())))
         .sorted(Comparator.comparingLong(broker -> new SplittableRandom(hostHash | broker.id()).nextLong())).toList();
     return ranked.stream().filter(Broker::isOnSameHost).findFirst().map(List::of).orElseGet(() -> List.copyOf(ranked

@@ -2,6 +2,7 @@ package io.tidemark.kafka.data;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
@@ -12,10 +13,13 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.record.RecordBatches;
+import io.tidemark.server.runtime.DecompressionScheduler;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +37,8 @@ final class FetchBuffer implements NativeChannel.Receiver {
   private long nextOffset;
   private long visibleOffset = -1;
   private long bufferedBytes;
+  /** Below it, release 0.1.0 may have stored batches that Kafka clients cannot decompress. */
+  private long unverifiedEndOffset;
   private @Nullable Failure failure;
   private int idleCheckCount;
   /** Whether the credit has run out since the reader last caught up. No message then reports the visible offset. */
@@ -60,6 +66,7 @@ final class FetchBuffer implements NativeChannel.Receiver {
     switch (response) {
       case ReadResponse.Subscribed subscribed -> {
         visibleOffset = subscribed.endOffset();
+        unverifiedEndOffset = hasFormat1Origin(subscribed) ? subscribed.endOffset() : 0;
         if (subscribed.version().flatMap(LogVersion::restoredEndOffset).isPresent()) {
           verifyStart();
         }
@@ -74,6 +81,13 @@ final class FetchBuffer implements NativeChannel.Receiver {
     }
     mayLag |= bufferedBytes >= creditBytes;
     onChanged.run();
+  }
+
+  /** Only the id of a log that was created in format 1 has no random part. */
+  private boolean hasFormat1Origin(ReadResponse.Subscribed subscribed) {
+    return Stream
+        .concat(Stream.of(log.logId()), subscribed.version().stream().flatMap(it -> it.formerLogIds().stream()))
+        .anyMatch(logId -> LogDescriptor.getCreationVersion(logId) == logId);
   }
 
   private void verifyStart() {
@@ -160,10 +174,14 @@ final class FetchBuffer implements NativeChannel.Receiver {
     idleCheckCount = 0;
   }
 
-  /** Removes whole batches within {@code maxBytes}; with {@code mustProgress}, at least one if there is any. */
+  /**
+   * Removes whole batches within {@code maxBytes}; with {@code mustProgress}, at least one if there is any. A batch
+   * that Kafka clients cannot decompress is returned alone and uncompressed, and may then exceed {@code maxBytes}.
+   */
   List<ByteBuf> takeBatches(long maxBytes, boolean mustProgress) {
     List<ByteBuf> taken = new ArrayList<>();
     int takenBytes = 0;
+    long startNanos = channel.getEventLoop().getNanoTime();
     while (!chunks.isEmpty() && !isVerifyingStart) {
       ByteBuf chunk = chunks.getFirst();
       int endIndex = chunk.readerIndex();
@@ -171,6 +189,17 @@ final class FetchBuffer implements NativeChannel.Receiver {
         int size = RecordBatches.getSize(chunk, endIndex);
         if (takenBytes + size > maxBytes && !(mustProgress && takenBytes == 0)) {
           break;
+        }
+        if (nextOffset < unverifiedEndOffset) {
+          Optional<ByteBuf> converted = RecordBatches.convertIfUnportable(chunk.slice(endIndex, size));
+          if (takenBytes > 0 && (converted.isPresent()
+              || channel.getEventLoop().getNanoTime() - startNanos > DecompressionScheduler.TIME_SLICE_NANOS)) {
+            break;
+          }
+          if (converted.isPresent()) {
+            dropFirstBatch(size);
+            return List.of(converted.get());
+          }
         }
         nextOffset = RecordBatches.getEndOffset(chunk, endIndex);
         takenBytes += size;
@@ -189,6 +218,16 @@ final class FetchBuffer implements NativeChannel.Receiver {
       channel.addCredit(streamId, takenBytes);
     }
     return taken;
+  }
+
+  private void dropFirstBatch(int sizeBytes) {
+    ByteBuf chunk = chunks.getFirst();
+    nextOffset = RecordBatches.getEndOffset(chunk, chunk.readerIndex());
+    if (!chunk.skipBytes(sizeBytes).isReadable()) {
+      chunks.removeFirst().release();
+    }
+    bufferedBytes -= sizeBytes;
+    channel.addCredit(streamId, sizeBytes);
   }
 
   void close() {

@@ -2,6 +2,7 @@ package io.tidemark.protocol.record;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
@@ -113,6 +114,32 @@ public final class RecordBatches {
     return batch.readableBytes() > limitBytes ? Optional.empty()
         : Optional.ofNullable(DecompressionBuffer.tryDecompress(getCompression(batch, batch.readerIndex()),
             copyRecordBytes(batch), limitBytes)).map(records -> addHeader(batch, records));
+  }
+
+  /**
+   * Returns the uncompressed form of a stored batch that some Kafka client cannot decompress. It is empty for any other
+   * batch, and for one that this process cannot decompress either.
+   */
+  public static Optional<ByteBuf> convertIfUnportable(ByteBuf batch) {
+    try {
+      if (!isCompressed(batch) || isPortable(batch)) {
+        return Optional.empty();
+      }
+      ByteBuf converted = Unpooled.wrappedBuffer(decompressBatch(batch));
+      setLengthAndChecksum(converted, 0);
+      return Optional.of(converted);
+    } catch (MalformedDataException | CodecUnavailableException e) {
+      return Optional.empty();
+    }
+  }
+
+  private static boolean isPortable(ByteBuf batch) {
+    try {
+      new DecompressionBuffer(true).decompress(getCompression(batch, batch.readerIndex()), copyRecordBytes(batch));
+      return true;
+    } catch (MalformedDataException e) {
+      return false;
+    }
   }
 
   private static byte[] copyRecordBytes(ByteBuf batch) {

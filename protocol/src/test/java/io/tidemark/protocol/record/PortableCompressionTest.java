@@ -101,6 +101,7 @@ class PortableCompressionTest {
     ByteBuf batch = createBatch(RECORDS, compression, concatenate(parts));
     assertThat(RecordBatches.validateBatch(batch)).isEqualTo(30);
     assertThat(KafkaCompatibilityTest.readWithKafka(batch)).isEqualTo(RECORDS);
+    assertThat(RecordBatches.convertIfUnportable(batch)).isEmpty();
   }
 
   /** An earlier release may have stored the batch, so the native reader must still decode it. */
@@ -109,6 +110,9 @@ class PortableCompressionTest {
     assertThatThrownBy(() -> RecordBatches.validateBatch(batch)).hasMessageContaining("Kafka clients");
     assertThatThrownBy(() -> ProducerBatch.parseBatch(batch)).hasMessageContaining("Kafka clients");
     assertThat(TestRecord.readRecords(batch.nioBuffer())).isEqualTo(RECORDS);
+    ByteBuf converted = RecordBatches.convertIfUnportable(batch).orElseThrow();
+    assertThat(RecordBatches.validateBatch(converted)).isEqualTo(30);
+    assertThat(KafkaCompatibilityTest.readWithKafka(converted)).isEqualTo(RECORDS);
   }
 
   private static ByteBuf createBatch(List<TestRecord> records, Compression compression, byte[] payload) {

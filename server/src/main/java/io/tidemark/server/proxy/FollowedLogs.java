@@ -4,6 +4,7 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
@@ -69,7 +70,7 @@ final class FollowedLogs {
         all.stream().sorted(Comparator.comparingInt(FollowedLog::getReaderCount).reversed())
             .limit(Limits.MAX_ANNOUNCED_LOG_COUNT)
             .map(log -> new ProxyInfo.LogLag(log.getLocation().logId(), log.getLagRecords())).toList(),
-        context.config().httpAddress(), context.config().kafkaAddress());
+        context.config().httpAddress(), context.config().kafkaAddress(), FormatVersion.CURRENT);
   }
 
   void onTick(long nowNanos) {

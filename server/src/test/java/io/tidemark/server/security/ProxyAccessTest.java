@@ -88,7 +88,7 @@ class ProxyAccessTest {
   @Test
   void acceptsNoProxyRequestFromUser() throws IOException {
     var claimed =
-        new ProxyInfo(Address.parse(proxyAddress), "rack-9", 0, 0, 0, List.of(), Optional.empty(), Optional.empty());
+        new ProxyInfo(Address.parse(proxyAddress), "rack-9", 0, 0, 0, List.of(), Optional.empty(), Optional.empty(), 0);
     try (RawConnection connection = cluster.openConnection(1, cluster.createUserCredentials("admin"))) {
       for (Message request : List.of(new ProxyRequest.AnnounceProxy(claimed, 1_000),
           new ProxyRequest.AuthenticateReader("token"),
