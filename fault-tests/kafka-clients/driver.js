@@ -45,7 +45,15 @@ async function consumeRecords(kafka, settings, topic, groupId) {
   let nextOffset = -1;
   // Unlike consumer.commitOffsets(), this function of eachBatch never retries in a later generation.
   let commitOffsets = null;
+  // After the error of one broker's fetch, kafkajs joins while another's is open. Resolving that one's batch would carry
+  // the old position into the new generation.
+  let joinCount = 0;
+  const joinCountsByNodeId = new Map();
+  let isBatchCurrent = true;
+  consumer.on(consumer.events.FETCH_START, ({ payload }) => joinCountsByNodeId.set(payload.nodeId, joinCount));
+  consumer.on(consumer.events.FETCH, ({ payload }) => { isBatchCurrent = joinCountsByNodeId.get(payload.nodeId) === joinCount; });
   consumer.on(consumer.events.GROUP_JOIN, () => {
+    joinCount++;
     nextOffset = -1;
     console.log('assigned');
   });
@@ -55,7 +63,12 @@ async function consumeRecords(kafka, settings, topic, groupId) {
   await consumer.subscribe({ topics: [topic] });
   await consumer.run({
     autoCommit: false,
-    eachBatch: async ({ batch, commitOffsetsIfNecessary }) => {
+    eachBatchAutoResolve: false,
+    eachBatch: async ({ batch, commitOffsetsIfNecessary, resolveOffset }) => {
+      if (!isBatchCurrent) {
+        return;
+      }
+      resolveOffset(batch.lastOffset());
       commitOffsets = commitOffsetsIfNecessary;
       for (const message of batch.messages) {
         const headers = Object.entries(message.headers).flatMap(([name, value]) => [name, encodeBytes(value)]);
