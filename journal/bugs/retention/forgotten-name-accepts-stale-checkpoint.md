@@ -4,10 +4,11 @@
 
 **Cause.** A registration counts as a rewind only if the log remembers the name's unregistration, and it remembers 1,024.
 
-**Fix.** In format 4, once that list has been full, a checkpoint without a token is refused after every registration, until the consumer reaches the end of that time.
+**Fix.** In format 4, a name that leaves that list enters a Bloom filter (`ForgottenNames`), and a registration that it matches counts as a rewind: for checkpoints without a token, and for Kafka's
+commits without a generation. A log whose list is full at the upgrade matches every name.
 
-**Cost.** On such a log, those checkpoints of a new consumer need a token or `--force`.
+**Failed attempt.** Counting every registration as a rewind once the list had been full. Kafka's commits had to be exempt, since every new group would have waited for an operator.
 
-**Limit.** Kafka commits are exempt. They have no token, so every new group would wait for an operator.
+**Cost.** Up to 16 KiB of state on such a log. A false match makes a new consumer need a token, or `consumer resume`.
 
-**Test.** `PreconditionsTest.newRegistrationOfForgottenNameCountsAsRewindInFormat4`.
+**Test.** `PreconditionsTest.newRegistrationOfForgottenNameCountsAsRewindInFormat4`, `registrationOfForgottenNameSuspendsKafkaCommits`.

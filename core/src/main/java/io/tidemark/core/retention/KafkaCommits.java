@@ -37,14 +37,19 @@ record KafkaCommits(RetentionData data, EntryHeader entry) {
     ConsumerRecord consumer = ConsumerCommands.requireRegistered(data, command.name());
     boolean isRewind =
         command instanceof ConsumerCommand.RewindConsumer || command instanceof ConsumerCommand.RegisterConsumer
-            && previous.map(found -> consumer.getCheckpointOffset() < found.getCheckpointOffset())
-                .orElse(wasUnregistered);
+            && previous.map(evicted -> mayPrecedeReader(consumer, evicted)).orElse(wasUnregistered);
     data.putConsumer(consumer.withKafkaState(
         findRewindCause(command).filter(_ -> isRewind).map(this::createSuspension).or(() -> suspension),
         command.kafkaCommit().map(KafkaCommit::metadata).or(consumer::kafkaMetadata)));
     return response instanceof ConsumerResponse.ConsumerResult
         ? ConsumerCommands.createResult(data, entry, ConsumerCommands.requireRegistered(data, command.name()))
         : response;
+  }
+
+  /** The reader of an evicted consumer may have read on, up to the end of the log. Format 3 ignores that. */
+  private boolean mayPrecedeReader(ConsumerRecord registered, ConsumerRecord evicted) {
+    long maxReadOffset = data.formatVersion >= FormatVersion.V4 ? entry.firstOffset() : evicted.getCheckpointOffset();
+    return registered.getCheckpointOffset() < maxReadOffset;
   }
 
   void suspendAfterRestore() {

@@ -31,30 +31,30 @@ public final class Preconditions {
    *
    * @param rewindEndOffsets by consumer, the end of the log at its last rewind, until its checkpoint has reached that.
    *        Only below it can a reader from before the rewind skip records
-   * @param mayHaveForgottenNames whether the list of unregistered names has been full, in format 4
-   * @param registrationEndOffsets like {@code rewindEndOffsets}, for the registrations since then, any of which may
-   *        have reused a name, and for the openings before format 3, any of which may have followed a rewind
+   * @param forgottenNameWords the bits of {@link ForgottenNames}
+   * @param openingEndOffsets like {@code rewindEndOffsets}, for the openings before format 3, any of which may have
+   *        followed a rewind
    */
-  public record Image(long settingsEpoch, Map<String, Long> rewindEndOffsets, boolean mayHaveForgottenNames,
-      Map<String, Long> registrationEndOffsets) {
-    public static final Image EMPTY = new Image(0, Map.of(), false, Map.of());
+  public record Image(long settingsEpoch, Map<String, Long> rewindEndOffsets, List<Long> forgottenNameWords,
+      Map<String, Long> openingEndOffsets) {
+    public static final Image EMPTY = new Image(0, Map.of(), List.of(), Map.of());
   }
 
   private final SortedMap<String, Long> rewindEndOffsets;
-  private final Map<String, Long> registrationEndOffsets;
+  private final Map<String, Long> openingEndOffsets;
+  private final ForgottenNames forgottenNames;
   private long settingsEpoch;
-  private boolean mayHaveForgottenNames;
 
   public Preconditions(Image image) {
     settingsEpoch = image.settingsEpoch();
     rewindEndOffsets = new TreeMap<>(image.rewindEndOffsets());
-    mayHaveForgottenNames = image.mayHaveForgottenNames();
-    registrationEndOffsets = new TreeMap<>(image.registrationEndOffsets());
+    forgottenNames = new ForgottenNames(image.forgottenNameWords());
+    openingEndOffsets = new TreeMap<>(image.openingEndOffsets());
   }
 
   public Image createImage() {
-    return new Image(settingsEpoch, new TreeMap<>(rewindEndOffsets), mayHaveForgottenNames,
-        new TreeMap<>(registrationEndOffsets));
+    return new Image(settingsEpoch, new TreeMap<>(rewindEndOffsets), forgottenNames.listWords(),
+        new TreeMap<>(openingEndOffsets));
   }
 
   public long getSettingsEpoch() {
@@ -73,12 +73,15 @@ public final class Preconditions {
   /** Follows each leader command, which may have raised the format from {@code previousFormat}. */
   public void applyFormatChange(RetentionState retention, int previousFormat) {
     RetentionData data = retention.getData();
+    if (previousFormat < FormatVersion.V4 && mayForgetName(data)) {
+      forgottenNames.addAllNames();
+    }
     if (previousFormat < FormatVersion.V3 && data.formatVersion >= FormatVersion.V4) {
       data.consumers.values().stream()
           .filter(consumer -> consumer.isRegistered() && consumer.getOwnership().holder() == Ownership.Holder.INSTANCE
               && consumer.getCheckpointOffset() < consumer.getOwnership().takeoverEndOffset())
           .forEach(
-              consumer -> registrationEndOffsets.put(consumer.name(), consumer.getOwnership().takeoverEndOffset()));
+              consumer -> openingEndOffsets.put(consumer.name(), consumer.getOwnership().takeoverEndOffset()));
     }
   }
 
@@ -167,17 +170,29 @@ public final class Preconditions {
         return failure.get();
       }
     }
-    mayHaveForgottenNames |= data.formatVersion >= FormatVersion.V4
-        && data.unregisteredNames.size() >= ConsumerCommands.MAX_UNREGISTERED_NAMES;
+    if (command instanceof ConsumerCommand.UnregisterConsumer && mayForgetName(data)) {
+      forgottenNames.addName(data.unregisteredNames.getFirst());
+    }
+    // The registration takes the name from that list again, and so counts as a rewind.
+    boolean isRecalled = command instanceof ConsumerCommand.RegisterConsumer && previous == null
+        && forgottenNames.mayContain(name) && data.unregisteredNames.add(name);
     Response response = retention.applyCommand(entry, request.actor(), command);
+    if (isRecalled) {
+      data.unregisteredNames.remove(name);
+    }
     if (!(response instanceof Failure)) {
       if (command instanceof PolicyCommand.UpdateSettings) {
         settingsEpoch = data.computeEpoch(entry).getValue();
       }
       updateRewind(command, previous, data.consumers.get(name));
-      updateRegistration(name, previous, data.consumers.get(name), entry.firstOffset());
+      updateOpening(name, data.consumers.get(name));
     }
     return response;
+  }
+
+  private static boolean mayForgetName(RetentionData data) {
+    return data.formatVersion >= FormatVersion.V4
+        && data.unregisteredNames.size() >= ConsumerCommands.MAX_UNREGISTERED_NAMES;
   }
 
   private Optional<Failure> checkSettings(LogRequest.Control request) {
@@ -227,7 +242,7 @@ public final class Preconditions {
         && checkpoint.kafkaCommit().isEmpty()
         && consumer.isRegistered() && checkpoint.offset() > consumer.getCheckpointOffset()
         && (awaitsReader || rewindEndOffsets.containsKey(consumer.name())
-            || registrationEndOffsets.containsKey(consumer.name()));
+            || openingEndOffsets.containsKey(consumer.name()));
   }
 
   private static Optional<Failure> checkEpoch(RetentionData data, ConsumerRecord consumer, LogRequest.Control request) {
@@ -261,14 +276,9 @@ public final class Preconditions {
     }
   }
 
-  /** Kafka's checks use only the rewinds, since its groups have no token by which a new name could prove itself. */
-  private void updateRegistration(String name, @Nullable ConsumerRecord previous, @Nullable ConsumerRecord current,
-      long endOffset) {
-    if (mayHaveForgottenNames && previous == null && current != null) {
-      registrationEndOffsets.put(name, endOffset);
-    }
-    if (current == null || current.getCheckpointOffset() >= registrationEndOffsets.getOrDefault(name, 0L)) {
-      registrationEndOffsets.remove(name);
+  private void updateOpening(String name, @Nullable ConsumerRecord current) {
+    if (current == null || current.getCheckpointOffset() >= openingEndOffsets.getOrDefault(name, 0L)) {
+      openingEndOffsets.remove(name);
     }
   }
 

@@ -68,6 +68,16 @@ class KafkaCommitsTest {
     assertThat(commitOffset(Sender.READER, 70, "")).isEqualTo(Response.DONE);
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, true", "60, true", "100, false"})
+  void suspendsAnEvictedConsumerThatIsRegisteredBelowTheEndInFormat4(long offset, boolean isSuspended) {
+    startInFormat(FormatVersion.V4);
+    log.applyCommand(new ConsumerCommand.EvictConsumer("audit", "test"));
+    log.registerConsumer("audit", offset, false, "");
+
+    assertThat(commitOffset(Sender.READER, 100, "") instanceof Failure).isEqualTo(isSuspended);
+  }
+
   @Test
   void commitsThatChangeOnlyMetadataLeaveSpaceForAppends() {
     startInFormat(FormatVersion.V3);

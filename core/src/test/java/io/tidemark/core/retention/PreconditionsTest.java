@@ -74,11 +74,7 @@ class PreconditionsTest {
   @ValueSource(ints = {FormatVersion.V3, FormatVersion.V4})
   void newRegistrationOfForgottenNameCountsAsRewindInFormat4(int formatVersion) {
     startLog(formatVersion);
-    applyCommand(new ConsumerCommand.UnregisterConsumer("audit"));
-    for (int index = 0; index < ConsumerCommands.MAX_UNREGISTERED_NAMES; index++) {
-      applyCommand(new ConsumerCommand.RegisterConsumer("other" + index, 0, false, "", ""));
-      applyCommand(new ConsumerCommand.UnregisterConsumer("other" + index));
-    }
+    forgetAudit();
     applyCommand(new ConsumerCommand.RegisterConsumer("other0", 0, false, "", ""));
     applyCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
 
@@ -151,6 +147,32 @@ class PreconditionsTest {
     applyCommand(new ConsumerCommand.RecordRead("audit", getReadEpoch(), 100));
 
     assertFenced(moveCheckpoint(100, UNKNOWN_EPOCH));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V3, FormatVersion.V4})
+  void registrationOfForgottenNameSuspendsKafkaCommits(int forgettingFormat) {
+    startLog(forgettingFormat);
+    forgetAudit();
+    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V4));
+    var preconditions = new Preconditions(image);
+    preconditions.applyFormatChange(log.state, forgettingFormat);
+    image = preconditions.createImage();
+    applyCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+    applyCommand(new ConsumerCommand.RegisterConsumer("unused", 0, false, "", ""));
+
+    assertThat(ConsumerCommands.requireRegistered(log.state.getData(), "audit").kafkaSuspension()).isPresent();
+    // Format 3 has left no trace of the names that it forgot.
+    assertThat(ConsumerCommands.requireRegistered(log.state.getData(), "unused").kafkaSuspension().isPresent())
+        .isEqualTo(forgettingFormat == FormatVersion.V3);
+  }
+
+  private void forgetAudit() {
+    applyCommand(new ConsumerCommand.UnregisterConsumer("audit"));
+    for (int index = 0; index < ConsumerCommands.MAX_UNREGISTERED_NAMES; index++) {
+      applyCommand(new ConsumerCommand.RegisterConsumer("other" + index, 0, false, "", ""));
+      applyCommand(new ConsumerCommand.UnregisterConsumer("other" + index));
+    }
   }
 
   private void startLog(int formatVersion) {
