@@ -10,6 +10,6 @@
 restored records onward is served. Commits above the offset are refused too, which covers a group that the backup lacks, and a member that joins in the background.
 
 **Cost.** After a restore, a healthy Kafka reader that reconnects above the restored offset fails until that command, and is not sent to a proxy or a replica in its rack. A log that was ever
-restored answers one more query for each new Kafka subscription. Other logs pay nothing. It needs format 4, so a restored backup of format 3 is unprotected for the seconds until its format is raised.
+restored answers one more query for each new Kafka subscription. Other logs pay nothing. A restored backup of format 3 is refused from each replica's memory until its format is raised, for up to ten minutes; resuming needs format 4. A proxy of 0.3.0 lacks the check, so nodes send no Kafka client there.
 
-**Test.** `RestoredLogTest`, `KafkaReadsTest`, `fault-tests/regressions/kafka-assign-reader-skips-restored-log.py`.
+**Test.** `RestoredLogTest`, `KafkaReadsTest`, `ProxyBrokersTest`, `fault-tests/regressions/kafka-assign-reader-skips-restored-log.py`.

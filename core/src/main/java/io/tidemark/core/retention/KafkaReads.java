@@ -34,9 +34,13 @@ final class KafkaReads {
     return suspension.map(found -> new Image(found, List.copyOf(resumedNames)));
   }
 
-  /** Returns the suspension for the commits of a consumer, or with an empty {@code consumerName} for fetches. */
-  Optional<KafkaReadSuspension> findSuspension(String consumerName) {
-    return suspension.filter(_ -> !resumedNames.contains(consumerName));
+  /**
+   * Returns the suspension for the commits of a consumer, or with an empty {@code consumerName} for fetches. That of a
+   * recent restore in an older format counts before the format is raised.
+   */
+  Optional<KafkaReadSuspension> findSuspension(String consumerName, long lastEntryMillis) {
+    return suspension.filter(_ -> !resumedNames.contains(consumerName))
+        .or(() -> unrecordedSuspension.filter(_ -> lastEntryMillis - unrecordedTimeMillis <= MAX_UPGRADE_DELAY_MILLIS));
   }
 
   Optional<KafkaReadSuspension> findUnrecordedSuspension() {
@@ -56,10 +60,16 @@ final class KafkaReads {
   }
 
   /** Keeps the lower offset of an earlier restore that has not been confirmed. */
-  void suspendReads(KafkaReadSuspension restore) {
+  private void suspendReads(KafkaReadSuspension restore) {
     suspension = Optional.of(new KafkaReadSuspension(Math.min(restore.restoredEndOffset(),
         suspension.map(KafkaReadSuspension::restoredEndOffset).orElse(Long.MAX_VALUE)), restore.id()));
     resumedNames.clear();
+  }
+
+  /** {@code restore} is what the entry that raises the log to format 4 carries. */
+  void applyUpgrade(Optional<KafkaReadSuspension> restore) {
+    restore.ifPresent(this::suspendReads);
+    unrecordedSuspension = Optional.empty();
   }
 
   void resumeConsumer(String name, Set<String> existingNames) {

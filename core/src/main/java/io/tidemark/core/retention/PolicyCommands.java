@@ -170,7 +170,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       new KafkaCommits(data, entry).suspendAfterUpgrade();
     }
     if (data.formatVersion < FormatVersion.V4 && command.formatVersion() >= FormatVersion.V4) {
-      command.kafkaReadSuspension().ifPresent(data.kafkaReads::suspendReads);
+      data.kafkaReads.applyUpgrade(command.kafkaReadSuspension());
     }
     data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;

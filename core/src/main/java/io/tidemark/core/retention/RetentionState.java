@@ -315,7 +315,8 @@ public final class RetentionState {
         consumer.map(data::computeReadEpoch).orElse(0L),
         consumer.flatMap(found -> found.getOwnership().restoredEndOffset()),
         consumer.flatMap(ConsumerRecord::findKeptEndOffset), getFirstOffset(),
-        consumer.flatMap(ConsumerRecord::kafkaMetadata), 0, data.kafkaReads.findSuspension(consumerName));
+        consumer.flatMap(ConsumerRecord::kafkaMetadata), 0,
+        data.kafkaReads.findSuspension(consumerName, extent.end().timeMillis()));
   }
 
   /** Returns the refusal of another registration of {@code consumerName}, if it is registered. */

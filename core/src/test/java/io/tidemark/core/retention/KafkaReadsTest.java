@@ -30,13 +30,15 @@ class KafkaReadsTest {
   }
 
   @Test
-  void suspendsARestoredBackupOfFormat3WhenItsFormatIsRaised() {
+  void suspendsARestoredBackupOfFormat3BeforeAndAfterItsFormatIsRaised() {
     raiseFormat(FormatVersion.V3);
     applyRestore(10, 1);
-    assertThat(findSuspension(log.state)).isEmpty();
+    assertThat(findSuspension(log.state)).contains(new KafkaReadSuspension(10, 1));
 
     raiseFormat(FormatVersion.V4);
     assertThat(findSuspension(log.state)).contains(new KafkaReadSuspension(10, 1));
+    log.applyCommand(new PolicyCommand.ResumeKafkaReads(1));
+    assertThat(findSuspension(log.state)).isEmpty();
   }
 
   @Test
@@ -45,6 +47,7 @@ class KafkaReadsTest {
     reads.applyTermStart(FormatVersion.V3, 0, Optional.of(new KafkaReadSuspension(10, 1)));
     reads.applyTermStart(FormatVersion.V3, Duration.ofMinutes(1).toMillis(), Optional.empty());
     assertThat(reads.findUnrecordedSuspension()).isPresent();
+    assertThat(reads.findSuspension("", Duration.ofHours(1).toMillis())).isEmpty();
 
     reads.applyTermStart(FormatVersion.V3, Duration.ofHours(1).toMillis(), Optional.empty());
     assertThat(reads.findUnrecordedSuspension()).isEmpty();

@@ -15,6 +15,7 @@ import io.tidemark.protocol.record.ProducerHeader;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.server.lookup.AppendTimeLookup;
+import io.tidemark.server.lookup.FutureTimestamps;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaAccess;
 import java.util.Optional;
@@ -69,17 +70,20 @@ public record ArchiveLookups(ArchiveAccess archive) {
 
   /** Responds with the first record whose timestamp is at least {@code minTimestamp}. */
   public void findRecord(long minTimestamp, Responder responder, Runnable searchLocally) {
-    searchArchive(range -> minTimestamp >= 0 && range.maxTimestamp() >= minTimestamp,
-        entry -> searchRecords(entry, minTimestamp), createEarlierTimestampCheck(minTimestamp), found -> found,
-        responder,
-        searchLocally);
+    long floorOffset = archive.getView().getReadableOffset();
+    searchArchive(range -> minTimestamp >= 0 && range.maxTimestamp() >= minTimestamp
+        && !(range.endOffset() <= floorOffset
+            && FutureTimestamps.isIgnored(range.maxTimestamp(), range.maxTimeMillis(), minTimestamp)),
+        entry -> searchRecords(entry, minTimestamp, floorOffset),
+        createEarlierTimestampCheck(minTimestamp, floorOffset),
+        found -> found, responder, searchLocally);
   }
 
   /**
    * The running maximum in a checkpoint covers the records that were cut before the archive began. Those of formats 1
    * and 2 are taken to match if their append time does, or if the record after them does.
    */
-  private EarlierMatchCheck createEarlierTimestampCheck(long minTimestamp) {
+  private EarlierMatchCheck createEarlierTimestampCheck(long minTimestamp, long floorOffset) {
     ArchiveStart start = getArchiveStart();
     if (!start.followsCut()) {
       return (_, _) -> CompletableFuture.completedFuture(false);
@@ -90,8 +94,21 @@ public record ArchiveLookups(ArchiveAccess archive) {
     boolean matchesAppendTime = index.getFirstOffset() <= start.offset() && minTimestamp <= index.getFirstTimeMillis();
     return (tree, offset) -> hasUnknown && (matchesAppendTime || offset == unknownEndOffset)
         ? CompletableFuture.completedFuture(true)
-        : tree.readCheckpointBefore(offset).thenApply(checkpoint -> LogTimes.decodeCheckpoint(checkpoint)
-            .filter(times -> times.timestamps().getMaxTimestamp() >= minTimestamp).isPresent());
+        : tree.readCheckpointBefore(offset).thenCompose(checkpoint -> matchesCutRecords(tree, minTimestamp, floorOffset,
+            LogTimes.decodeCheckpoint(checkpoint).map(times -> times.timestamps().getMaxTimestamp())
+                .orElse(Long.MIN_VALUE)));
+  }
+
+  /** No cut record was appended after the record at {@code floorOffset}. */
+  private static CompletableFuture<Boolean> matchesCutRecords(ArchiveTree tree, long minTimestamp, long floorOffset,
+      long maxTimestamp) {
+    if (!FutureTimestamps.isIgnored(maxTimestamp, Long.MIN_VALUE, minTimestamp)) {
+      return CompletableFuture.completedFuture(maxTimestamp >= minTimestamp);
+    }
+    return tree.searchBlocks(range -> range.endOffset() > floorOffset,
+        entry -> Optional.of(entry.header()).filter(header -> header.getEndOffset() > floorOffset))
+        .thenApply(floor -> floor.isEmpty()
+            || !FutureTimestamps.isIgnored(maxTimestamp, floor.get().timeMillis(), minTimestamp));
   }
 
   private ArchiveStart getArchiveStart() {
@@ -135,7 +152,7 @@ public record ArchiveLookups(ArchiveAccess archive) {
         }, responder::respond);
   }
 
-  private static Optional<ReadResponse.TimestampFound> searchRecords(Entry entry, long minTimestamp) {
+  private static Optional<ReadResponse.TimestampFound> searchRecords(Entry entry, long minTimestamp, long floorOffset) {
     if (entry.header().recordCount() == 0) {
       return Optional.empty();
     }
@@ -144,7 +161,8 @@ public record ArchiveLookups(ArchiveAccess archive) {
       ByteBuf batch = batches.readSlice(RecordBatches.getSize(batches, batches.readerIndex()));
       if (ProducerHeader.readHeader(batch, 0).maxTimestamp() >= minTimestamp) {
         for (RecordCursor cursor = new RecordCursor(batch.nioBuffer()); cursor.advance();) {
-          if (cursor.getTimestamp() >= minTimestamp) {
+          if (cursor.getTimestamp() >= minTimestamp && !(cursor.getOffset() < floorOffset
+              && FutureTimestamps.isIgnored(cursor.getTimestamp(), entry.header().timeMillis(), minTimestamp))) {
             return Optional.of(new ReadResponse.TimestampFound(cursor.getOffset(), cursor.getTimestamp()));
           }
         }

@@ -84,7 +84,7 @@ class TimestampLookupTest extends TimeLookupScenario {
 
   /** At a floor of 2 the record is still stored. */
   @ParameterizedTest
-  @CsvSource({"2, false", "8, false"})
+  @CsvSource({"2, false", "8, false", "2, true", "8, true"})
   void ignoresACutRecordWithAFutureTimestamp(long floorOffset, boolean isArchived) {
     upgradeAllNodes();
     appendRecord(getTimeMillis());
