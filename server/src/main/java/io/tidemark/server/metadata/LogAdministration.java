@@ -84,8 +84,9 @@ public final class LogAdministration {
       if (partitions.getFirst().getLogId() != request.logId()) {
         throw new IllegalArgumentException("partition '" + log.get().getName() + "' is deleted only with its log");
       }
-      return ConcurrentCalls
-          .callEach(partitions.subList(1, partitions.size()), later -> removal.requireNoConsumer(log.get(), later))
+      return new UnlistedPartitions(nodeDirectory, client, catalog).requireDiscarded(log.get())
+          .thenCompose(_ -> ConcurrentCalls.callEach(partitions.subList(1, partitions.size()),
+              later -> removal.requireNoConsumer(log.get(), later)))
           .thenCompose(_ -> markAndRemove(log.get(), request));
     });
   }

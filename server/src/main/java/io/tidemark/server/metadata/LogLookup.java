@@ -133,8 +133,8 @@ public final class LogLookup {
       int partition = Partitions.findIndex(requestedName).orElseThrow();
       return Failure.of(ErrorCode.UNKNOWN_LOG, "log '" + name + "' has no partition " + partition
           + (partition < count
-              ? " in the catalog until that has a leader; if a restore has discarded it, unregister the consumers of "
-                  + "each listed partition with 'consumer unregister " + name + ":P CONSUMER', and then run "
+              ? " in the catalog until that has a leader. Start all nodes; if a restore has discarded it, unregister "
+                  + "the consumers of the others with 'consumer unregister " + name + ":P CONSUMER', and then run "
                   + "'log delete " + name + "'"
               : "; use one in [0, " + (count - 1) + "]"));
     }

@@ -20,24 +20,37 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** After a restore of the metadata nodes, one of two partitions is unlisted, because it lacks a majority. */
 class UnlistedPartitionTest extends RestoreScenario {
   private static final int STOPPED_NODE_ID = 9;
+  private static final List<Integer> WAITING_VOTER_IDS = List.of(1, 2, 6, 7, STOPPED_NODE_ID);
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void deletionRemovesTheUnlistedPartition(int partition) {
-    Response.LogLocation unlisted = unlistPartition(partition);
-    AsyncClient client = cluster.client.getAsyncClient();
-    awaitResult(client.deleteLog(awaitResult(client.resolveFirstListedPartition("orders", TIMEOUT)), TIMEOUT));
+  void refusesDeletionWhileTheUnlistedPartitionCanReturn(int partition) {
+    Response.LogLocation unlisted = unlistPartition(partition, WAITING_VOTER_IDS);
+
+    assertThatThrownBy(this::deleteOrders).hasMessageContaining("[6, 7, 9]").cause()
+        .hasFieldOrPropertyWithValue("code", ErrorCode.LOG_IN_USE);
+
+    cluster.getNode(STOPPED_NODE_ID).start();
+    cluster.pollUntil("both partitions are listed", () -> listLogs().size() == 2);
+    assertThat(readValues(resolveLog(unlisted.name()))).containsExactly("payment");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void deletionRemovesTheReplicasOfADiscardedPartition(int partition) {
+    Response.LogLocation unlisted = unlistPartition(partition, List.of(1, 2, 4, 6, STOPPED_NODE_ID));
+
+    deleteOrders();
 
     cluster.getNode(STOPPED_NODE_ID).start();
     cluster.runFor(Duration.ofSeconds(15));
-
     assertThat(listLogs()).isEmpty();
     assertThat(cluster.getNodes()).noneMatch(node -> node.findReplica(unlisted.logId()).isPresent());
   }
 
   @Test
   void refusedEvictionNamesTheUnregistration() {
-    unlistPartition(0);
+    unlistPartition(0, WAITING_VOTER_IDS);
 
     assertThatThrownBy(() -> commitCommand(resolveLog("orders:1"), new ConsumerCommand.EvictConsumer("audit", "test")))
         .hasMessageContaining("'consumer unregister orders:P CONSUMER'").cause().isInstanceOfSatisfying(
@@ -45,15 +58,20 @@ class UnlistedPartitionTest extends RestoreScenario {
             exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.CONDITION_FAILED));
   }
 
-  private Response.LogLocation unlistPartition(int partition) {
+  private void deleteOrders() {
+    AsyncClient client = cluster.client.getAsyncClient();
+    awaitResult(client.deleteLog(awaitResult(client.resolveFirstListedPartition("orders", TIMEOUT)), TIMEOUT));
+  }
+
+  private Response.LogLocation unlistPartition(int partition, List<Integer> voterIds) {
     startCluster(5, 10);
     moveLog(resolveLog("tidemark.metadata"), FOUNDER_IDS);
     backUpNodes(FOUNDER_IDS);
     awaitResult(cluster.client.getAsyncClient().createLog("orders", Map.of(), Optional.empty(), 2, TIMEOUT));
     Response.LogLocation unlisted = resolveLog("orders:" + partition);
-    moveLog(unlisted, List.of(1, 2, 6, 7, STOPPED_NODE_ID));
+    moveLog(unlisted, voterIds);
     moveLog(resolveLog("orders:" + (1 - partition)), List.of(4, 5, 6, 7, 8));
-    appendValue(resolveLog(unlisted.name()), "deleted");
+    appendValue(resolveLog(unlisted.name()), "payment");
     cluster.getNode(STOPPED_NODE_ID).kill();
     FOUNDER_IDS.forEach(nodeId -> cluster.getNode(nodeId).losePower());
     restoreStoppedNodes();
