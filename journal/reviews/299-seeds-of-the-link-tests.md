@@ -18,7 +18,8 @@ bound on lag or copies, its failing seeds were run on under the same load until 
 | The same, a jump of the load | 14 cases | The slowest append takes up to 160 ms while the leader detects the congestion | Not run on |
 | The same, the expected rejections | 15 | The bug did not show | Fixed |
 
-The bounds were kept, so these tests still pass only on some seeds.
+The bounds were kept, so these tests still pass only on some seeds. With the fix, `LimitedBandwidthTest` misses the same bounds about as often,
+and its two tests of an overload pass on all 100 seeds.
 
 ## Listed rows
 

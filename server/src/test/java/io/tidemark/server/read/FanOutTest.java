@@ -135,6 +135,19 @@ class FanOutTest {
   }
 
   @Test
+  void readsForAReaderThatMissedAPushWhileOthersHoldTheQuota() {
+    Subscriber reader = subscribeFrom(0);
+    appendRecords(1);
+    try (MemoryQuota.Reservation small = quota.reserve(1); MemoryQuota.Reservation _ = quota.reserve(QUOTA_BYTES / 2)) {
+      small.resize(QUOTA_BYTES / 2);
+      source.appendChunk(1);
+      appendRecords(1);
+
+      assertThat(reader.offsets).containsExactly(0L, 1L, 2L);
+    }
+  }
+
+  @Test
   void chargesPushedAndCachedChunksOnceForAllReaders() {
     appendRecords(1_000);
     List<Subscriber> pausedReaders = Stream.generate(() -> {
