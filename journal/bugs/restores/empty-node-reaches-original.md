@@ -6,8 +6,9 @@
 addresses of the nodes that were not copied. It also gave them to clients.
 
 **Fix.** A node's description lists the addresses that it ignores, and an empty node takes them over from its seed. An
-empty founder that is listed at another address uses no listed address until a peer has answered.
+empty founder uses no listed address until it has asked up to eight peers. At first it did so only if it was listed at
+another address, which missed a disk replacement within the copy; an independent model-run test found that.
 
-**Cost.** A founder that moves to a new address with an empty disk learns the other members about half a second later.
+**Cost.** A founder with an empty disk learns the addresses of joined nodes up to about a second later.
 
 **Test.** `ClusterCopyTest.emptyNodeOfCopySendsNothingToOriginal`.

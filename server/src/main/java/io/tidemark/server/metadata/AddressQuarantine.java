@@ -85,12 +85,12 @@ public final class AddressQuarantine {
   }
 
   /**
-   * Must precede each use of a current catalog. A founder has no seed, so if it has an empty disk and is listed at
-   * another address, it uses no listed address until another node has told it which to ignore.
+   * Must precede each use of a current catalog. A founder has no seed, so if it has an empty disk and other nodes have
+   * joined, it uses no listed address until its peers have told it which to ignore.
    */
   public void checkCatalog(Catalog catalog) {
-    awaitsPeer |= isCatalogEmpty && catalog.findNode(config.nodeId())
-        .filter(entry -> !entry.node().address().equals(config.getOwnNode().address())).isPresent();
+    awaitsPeer |= isCatalogEmpty && catalog.getNodes().stream().anyMatch(entry -> entry.state() != NodeState.REMOVED
+        && config.nodes().stream().noneMatch(founder -> founder.nodeId() == entry.getNodeId()));
     isCatalogEmpty = false;
   }
 
@@ -100,7 +100,7 @@ public final class AddressQuarantine {
 
   /** Takes over the quarantine of a peer, because a node with an empty disk cannot tell that it joins a copy. */
   void adoptQuarantine(List<NodeInfo> peerNodes) {
-    List<NodeInfo> nodes = peerNodes.stream().filter(node -> node.nodeId() != config.nodeId()).toList();
+    List<NodeInfo> nodes = peerNodes.stream().filter(node -> node.nodeId() != config.nodeId()).distinct().toList();
     if ((isCatalogEmpty || awaitsPeer) && !nodes.isEmpty() && directory.listQuarantinedNodes().isEmpty()
         && nodes.stream().noneMatch(this::isConfigured)) {
       LOGGER.warn("a peer may be a copy, so this node ignores the former addresses of nodes {} too",

@@ -1,5 +1,6 @@
 package io.tidemark.server.metadata;
 
+import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.NodeRequest;
@@ -18,6 +19,8 @@ import io.tidemark.server.replica.FoundingProof;
 import io.tidemark.server.replica.LogReplica;
 import io.tidemark.server.replica.ReplicaManager;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -36,6 +39,7 @@ public final class MetadataLocator {
   private static final long SEARCH_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
   /** A node that was cut off while every replica moved learns of that only from another node. */
   private static final long CHECK_INTERVAL_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int MAX_QUERIED_COUNT = 8;
 
   private final NodeConfig config;
   private final ReplicaManager replicas;
@@ -50,6 +54,7 @@ public final class MetadataLocator {
           List.of(), 0, List.of(), -1);
   private long lastQueryNanos;
   private boolean verifying;
+  private boolean queryingQuarantine;
   private String lastProblem = "";
 
   public MetadataLocator(ReplicaManager replicas, AddressQuarantine quarantine) {
@@ -121,9 +126,12 @@ public final class MetadataLocator {
 
   /** Asks a random node if it is time to. {@code isSearching} tells that the metadata log has not been reached yet. */
   public void queryIfDue(boolean isSearching) {
+    if (quarantine.awaitsPeer() && !queryingQuarantine) {
+      queryQuarantine();
+    }
     long now = loop.eventLoop().getNanoTime();
     if (now
-        - lastQueryNanos < (isSearching || quarantine.awaitsPeer() ? SEARCH_INTERVAL_NANOS : CHECK_INTERVAL_NANOS)) {
+        - lastQueryNanos < (isSearching ? SEARCH_INTERVAL_NANOS : CHECK_INTERVAL_NANOS)) {
       return;
     }
     lastQueryNanos = now;
@@ -135,6 +143,22 @@ public final class MetadataLocator {
       loop.client().callNode(new NodeInfo(0, "", address), new NodeRequest.DescribeNode(), TIMEOUT)
           .thenAccept(response -> handleAnswer(address, response, isSearching));
     }
+  }
+
+  /** Asks several nodes, because some may have an empty disk too. */
+  private void queryQuarantine() {
+    queryingQuarantine = true;
+    List<NodeInfo> nodes = new ArrayList<>(directory.listNodes());
+    nodes.removeIf(node -> node.nodeId() == config.nodeId());
+    Collections.shuffle(nodes, loop.random());
+    ConcurrentCalls.callEach(nodes.stream().limit(MAX_QUERIED_COUNT).toList(), node -> loop.describeNode(node, TIMEOUT))
+        .thenAccept(answers -> {
+          queryingQuarantine = false;
+          if (answers.isEmpty() || answers.stream().anyMatch(Optional::isPresent)) {
+            quarantine.adoptQuarantine(answers.stream().flatMap(Optional::stream)
+                .flatMap(answer -> answer.quarantinedNodes().stream()).toList());
+          }
+        });
   }
 
   private void handleAnswer(Address address, Response response, boolean isSearching) {
@@ -151,9 +175,6 @@ public final class MetadataLocator {
       boolean isTrusted = isSearching && config.seeds().contains(address);
       if (isTrusted) {
         quarantine.confirmMember(description.node());
-      }
-      if (isTrusted
-          || quarantine.awaitsPeer() && description.founding() == StatusResponse.NodeDescription.Founding.FOUNDED) {
         quarantine.adoptQuarantine(description.quarantinedNodes());
       }
       if (reported.placementVersion() >= location.placementVersion()) {

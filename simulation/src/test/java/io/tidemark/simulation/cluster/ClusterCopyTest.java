@@ -70,15 +70,16 @@ class ClusterCopyTest extends RestoreScenario {
 
   /** Node 5 is a founder, and node 10 joins through seeds. */
   @ParameterizedTest
-  @ValueSource(ints = {5, 10})
-  void emptyNodeOfCopySendsNothingToOriginal(int emptyNodeId) {
+  @CsvSource({"5, false", "5, true", "10, false"})
+  void emptyNodeOfCopySendsNothingToOriginal(int emptyNodeId, boolean wasCopied) {
     Response.LogLocation log = startClusterWithLog(5);
     FOUNDER_IDS.forEach(nodeId -> cluster.getNode(nodeId).kill());
     Set<String> leakedMessageTypes = recordLeaks(FOUNDER_IDS);
     FOUNDER_IDS.stream().filter(nodeId -> nodeId != emptyNodeId).forEach(cluster::startCopyAtOtherAddress);
+    SimulatedNode empty =
+        wasCopied ? cluster.startCopyAtOtherAddress(emptyNodeId) : cluster.createNodeOfCopy(emptyNodeId, Map.of());
     cluster.runFor(Duration.ofSeconds(10));
 
-    SimulatedNode empty = cluster.createNodeOfCopy(emptyNodeId, Map.of());
     empty.eraseDisk();
     for (int startCount = 0; startCount < 2; startCount++) {
       empty.kill();
