@@ -14,6 +14,9 @@ two ways, before it enforces what it has read:
 - Its own copy of the rights is ahead of the log, and lacks a right that the log has. This also finds a restore of the
   metadata nodes on new hosts, which looks like a power loss.
 
+A metadata log of format 3 answers with the restore that its raise will record, and a node ignores one that is over ten minutes old. The first version missed that, and
+suspended the rights only at a later restart.
+
 The node then denies by itself and commits `SuspendRights`, which applies once per restore. It overwrites its stored
 copy only after that. Suspended rights are not archived.
 

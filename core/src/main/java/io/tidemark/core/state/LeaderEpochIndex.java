@@ -136,7 +136,7 @@ public final class LeaderEpochIndex {
     return timeSeconds < restoreSeconds || timeSeconds > oldestKnownSeconds;
   }
 
-  private static long getTimeSeconds(long leaderEpochId) {
+  public static long getTimeSeconds(long leaderEpochId) {
     return leaderEpochId >>> Integer.SIZE;
   }
 

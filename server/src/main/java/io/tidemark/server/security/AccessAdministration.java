@@ -62,7 +62,7 @@ final class AccessAdministration {
     validateChange(request.change());
     if (request.change() instanceof AccessChange.ConfirmRights && !policy.isSuspended()) {
       return CompletableFuture.completedFuture(security.areRightsSuspended()
-          ? Failure.of(ErrorCode.UNSUPPORTED_VERSION,
+          ? Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
               "confirming the rights needs cluster format 4; start and upgrade all nodes, and retry")
           : Response.DONE);
     }

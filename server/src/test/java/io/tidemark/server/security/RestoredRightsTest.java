@@ -7,6 +7,7 @@ import io.tidemark.client.AccessAdmin;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
@@ -61,6 +62,27 @@ class RestoredRightsTest {
         cluster.admin.getAccess().confirmRights();
         assertThat(cluster.connectUser("reader").getAdmin().listConsumers("orders")).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void suspendsRightsOfCopyFromFormat3() throws Exception {
+    try (var cluster = new SecureCluster(directory, NODE_IDS.size(), Map.of(), FormatVersion.V3)) {
+      cluster.admin.getAdmin().createLog("orders");
+      cluster.admin.getAccess().addGrant(REVOKED_GRANT);
+      restartNodes(cluster, (data, nodeId) -> copyTree(data, directory.resolve("backup-" + nodeId)));
+      cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
+      cluster.setMaxFormatVersion(FormatVersion.CURRENT);
+
+      restartNodes(cluster, (data, nodeId) -> {
+        Files.move(data, directory.resolve("discarded-" + nodeId));
+        Files.move(directory.resolve("backup-" + nodeId), data);
+      });
+
+      TidemarkClient former = cluster.connectUser("former");
+      assertSuspended(() -> former.getAdmin().listConsumers("orders"));
+      cluster.admin.getAccess().confirmRights();
+      assertThat(former.getAdmin().listConsumers("orders")).isEmpty();
     }
   }
 

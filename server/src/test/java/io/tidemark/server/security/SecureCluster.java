@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
+import io.tidemark.server.runtime.WarmUpControl;
 import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.netty.NettyNetwork;
@@ -38,8 +40,15 @@ final class SecureCluster implements AutoCloseable {
   private final Map<Integer, NodeProcess> runningNodes = new HashMap<>();
   private final List<TidemarkClient> clients = new ArrayList<>();
   private final Network network = NettyNetwork.create("secure-test", 1);
+  private int maxFormatVersion;
 
   SecureCluster(Path directory, int nodeCount, Map<String, String> extraSettings) throws IOException {
+    this(directory, nodeCount, extraSettings, FormatVersion.CURRENT);
+  }
+
+  SecureCluster(Path directory, int nodeCount, Map<String, String> extraSettings, int maxFormatVersion)
+      throws IOException {
+    this.maxFormatVersion = maxFormatVersion;
     tlsDirectory = directory.resolve("tls");
     authority = CertificateAuthority.create(tlsDirectory, CLUSTER_ID);
     List<String> members = new ArrayList<>();
@@ -86,7 +95,12 @@ final class SecureCluster implements AutoCloseable {
   }
 
   void startNode(int nodeId) throws IOException {
-    runningNodes.put(nodeId, NodeProcess.start(getConfig(nodeId)));
+    runningNodes.put(nodeId, NodeProcess.start(getConfig(nodeId), WarmUpControl.NONE, maxFormatVersion));
+  }
+
+  /** Applies to the nodes that start afterwards. */
+  void setMaxFormatVersion(int formatVersion) {
+    maxFormatVersion = formatVersion;
   }
 
   void stopNode(int nodeId) {
