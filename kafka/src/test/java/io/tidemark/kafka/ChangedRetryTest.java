@@ -154,6 +154,27 @@ class ChangedRetryTest {
   }
 
   @Test
+  void refusesARetryWhoseFirstBatchHasALaterEventTime() {
+    String topic = createTopic("dated");
+    assertThat(sendRecordPair(topic, 1, 2)).isEqualTo(Errors.NONE);
+
+    assertThat(sendRecordPair(topic, 2, 0)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(listEndOffsets(topic)).containsExactly(0L, 1L, 1L);
+  }
+
+  @Test
+  void settlesAllCutBatchesOfASendByOneSequence() throws IOException {
+    String topic = createTopic("expired");
+    for (int index = 0; index < 3; index++) {
+      assertThat(sendRecordAt(10_000, topic, index, 0, "old-" + index)).isEqualTo(Errors.NONE);
+      cluster.trimLog(topic + ":" + index, 1);
+    }
+    reconnect();
+
+    assertThat(sendRecordAt(20_000, topic, 0, 1, "new")).isEqualTo(Errors.NONE);
+  }
+
+  @Test
   void probesOnlyTheLatestOfManyEqualRecords() throws IOException {
     String topic = createTopic("probed");
     for (int index = 0; index < 3; index++) {
@@ -269,6 +290,15 @@ class ChangedRetryTest {
     ProduceResponseData response = client
         .call(createRequest(topic, partitionIndex, Requests.createBatchAt(timestamp, producerId, 0, sequence, value)));
     return Errors.forCode(getPartition(response).errorCode());
+  }
+
+  /** Sends two records with event times, in the order of their partitions. */
+  private Errors sendRecordPair(String topic, int firstIndex, int secondIndex) {
+    ProduceRequestData request = createRequest(topic, firstIndex, Requests.createBatchAt(10, producerId, 0, 0, "a"));
+    request.topicData().iterator().next().partitionData().add(secondIndex < firstIndex ? 0 : 1,
+        new ProduceRequestData.PartitionProduceData().setIndex(secondIndex)
+            .setRecords(Requests.createBatchAt(11, producerId, 0, 0, "b")));
+    return Errors.forCode(getPartition(client.<ProduceResponseData>call(request)).errorCode());
   }
 
   private List<Integer> listLedPartitions(String topic) {

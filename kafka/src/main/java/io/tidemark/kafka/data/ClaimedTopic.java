@@ -1,5 +1,6 @@
 package io.tidemark.kafka.data;
 
+import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.kafka.access.BatchScan;
@@ -44,6 +45,8 @@ final class ClaimedTopic {
   private final Map<Long, Long> claimIdsByLogId = new ConcurrentHashMap<>();
   /** The last batches that are known to belong to an earlier send than the current one. */
   private final Set<LastBatch> settledBatches = new HashSet<>();
+  /** The last batch that this connection has stored in each partition, whose content is thus known after a cut. */
+  private final Map<Integer, BatchSummary> storedBatchesByIndex = new ConcurrentHashMap<>();
   private boolean needsCheck = true;
   private Map<Integer, BatchSummary> refusedBatches = Map.of();
   private int unchangedAttemptCount;
@@ -65,6 +68,10 @@ final class ClaimedTopic {
   /** A log that was not claimed gets a claim that it refuses. */
   LogRequest.ProducerClaim getClaim(long logId) {
     return new LogRequest.ProducerClaim(claimIdsByLogId.getOrDefault(logId, 0L), Long.MAX_VALUE);
+  }
+
+  void recordStoredBatch(int index, BatchSummary batch) {
+    storedBatchesByIndex.put(index, batch);
   }
 
   void requireCheck() {
@@ -119,7 +126,7 @@ final class ClaimedTopic {
     });
   }
 
-  /** A batch that was cut has a known content only if the request has the same one, in any partition. */
+  /** A batch that was cut has a known content only if this connection has stored it, or the request has it. */
   private CompletableFuture<Response> readLastBatch(int index, Response.LogLocation log,
       Map<Long, BatchSummary> sentByHash, Set<LastBatch> lastBatches) {
     CompletableFuture<Response> confirmation =
@@ -136,9 +143,11 @@ final class ClaimedTopic {
               return false;
             }).thenApply(response -> {
               if (response instanceof Failure) {
+                BatchSummary content = Optional.ofNullable(storedBatchesByIndex.get(index))
+                    .filter(stored -> stored.getNextSequence() == producer.nextSequence())
+                    .orElse(sentByHash.getOrDefault(producer.lastContentHash(), BatchSummary.UNKNOWN));
                 lastBatches.add(new LastBatch(index, log.logId(),
-                    sentByHash.getOrDefault(producer.lastContentHash(), BatchSummary.UNKNOWN)
-                        .withPosition(producer.nextSequence(), producer.maxTimestamp())));
+                    content.withPosition(producer.nextSequence(), producer.maxTimestamp())));
               }
               return response;
             }));
@@ -173,7 +182,7 @@ final class ClaimedTopic {
           + ", which may have abandoned it; retry it");
     }
     settledBatches.retainAll(lastBatches);
-    settleBatches(sent, timestamp, repeated);
+    settleBatches(sent, repeated);
     List<LastBatch> conflicts =
         repeated.stream().filter(last -> !settledBatches.contains(last) && !isResent(last, sent)).toList();
     boolean isDuplicate = repeated.stream().filter(last -> isResent(last, sent)).count() == sent.size();
@@ -220,15 +229,18 @@ final class ClaimedTopic {
 
   /**
    * The client continues after a batch only once its whole send is acknowledged, and with it all earlier sends. A
-   * retry has either a later timestamp than every stored batch, or that of its first attempt.
+   * retry has either later timestamps than every stored batch, or those of its first attempt. A batch with the
+   * timestamp of an acknowledged one most likely belongs to its send, which suffices unless the request repeats it.
    */
-  private void settleBatches(Map<Integer, BatchSummary> sent, long timestamp, List<LastBatch> repeated) {
+  private void settleBatches(Map<Integer, BatchSummary> sent, List<LastBatch> repeated) {
+    long timestamp = sent.values().stream().mapToLong(BatchSummary::timestamp).min().orElse(0);
     repeated.stream().filter(last -> sent.containsKey(last.index())
         && sent.get(last.index()).sequence() == last.summary().getNextSequence()).forEach(settledBatches::add);
     long settledTimestamp = repeated.stream().filter(settledBatches::contains)
         .mapToLong(last -> last.summary().timestamp()).filter(settled -> settled < timestamp).max()
         .orElse(Long.MIN_VALUE);
-    repeated.stream().filter(last -> last.summary().timestamp() < settledTimestamp).forEach(settledBatches::add);
+    repeated.stream().filter(last -> last.summary().timestamp() < settledTimestamp
+        || last.summary().isUnknown() && last.summary().timestamp() == settledTimestamp).forEach(settledBatches::add);
   }
 
   private static boolean isResent(LastBatch last, Map<Integer, BatchSummary> sent) {

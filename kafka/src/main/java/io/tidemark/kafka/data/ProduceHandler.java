@@ -163,6 +163,8 @@ public final class ProduceHandler {
         : submitAll(options, batches)).thenApplyAsync(outcomes -> {
           if (outcomes.stream().anyMatch(outcome -> outcome.value().error() != KafkaError.NONE)) {
             redistributionGuard.recordFailure();
+          } else {
+            redistributionGuard.recordSuccess();
           }
           return outcomes;
         }, caller.getChannel());

@@ -64,6 +64,12 @@ final class RedistributionGuard {
         .map(topic -> topic.getClaim(log.logId()));
   }
 
+  /** Call it if all batches of the current request are stored. */
+  void recordSuccess() {
+    lastBatches.forEach(batch -> Optional.ofNullable(topicsByName.get(batch.topic()))
+        .ifPresent(topic -> topic.recordStoredBatch(batch.index(), batch.value())));
+  }
+
   /** Call it if the current request, or a batch of it, has failed. */
   void recordFailure() {
     keylessTopicNames.stream().filter(topicsByName::containsKey).map(topicsByName::get)
@@ -94,7 +100,7 @@ final class RedistributionGuard {
     if (lastBatches.isEmpty() || batches.isEmpty() || sumHashes(batches) != sumHashes(lastBatches)) {
       return true;
     }
-    long intervalMillis = batches.getFirst().value().timestamp() - lastBatches.getFirst().value().timestamp();
+    long intervalMillis = findMinTimestamp(batches) - findMinTimestamp(lastBatches);
     Set<Partition<Integer>> nextSequences =
         lastBatches.stream().map(batch -> batch.withValue(batch.value().getNextSequence())).collect(Collectors.toSet());
     return !hasOverlap && !hadOverlap && intervalMillis > 0 && intervalMillis < MIN_RETRY_INTERVAL_MILLIS
@@ -114,6 +120,11 @@ final class RedistributionGuard {
           ? known
           : new ClaimedTopic(caller, name, producerId)).checkBatches(location.partitionCount(), batches, summaries);
     }, caller.getChannel());
+  }
+
+  /** Unlike the timestamp of any one batch, it does not depend on the assignment. */
+  private static long findMinTimestamp(List<Partition<BatchSummary>> batches) {
+    return batches.stream().mapToLong(batch -> batch.value().timestamp()).min().orElseThrow();
   }
 
   private static long sumHashes(List<Partition<BatchSummary>> batches) {
