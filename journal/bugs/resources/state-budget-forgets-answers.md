@@ -10,6 +10,6 @@
 
 **Open.** Kafka producers are still forgotten early: they never close, so a refusal would in time lock out every new one. A follower with a smaller heap is not protected, because the leader does not know its budget.
 
-**Cost.** Anonymous sessions that were never closed can keep an exhausted node refusing new ones until it gets a larger heap.
+**Cost.** Anonymous sessions that were never closed can keep an exhausted node refusing new ones until an operator runs `session expire`. An independent model-run test found that lockout before the command existed.
 
 **Test.** `StateSizeTest`, `CommandDeduplicationTableTest`, `IdlePoolTest`.

@@ -295,9 +295,11 @@ class ChangedRetryTest {
   /** Sends two records with event times, in the order of their partitions. */
   private Errors sendRecordPair(String topic, int firstIndex, int secondIndex) {
     ProduceRequestData request = createRequest(topic, firstIndex, Requests.createBatchAt(10, producerId, 0, 0, "a"));
-    request.topicData().iterator().next().partitionData().add(secondIndex < firstIndex ? 0 : 1,
-        new ProduceRequestData.PartitionProduceData().setIndex(secondIndex)
-            .setRecords(Requests.createBatchAt(11, producerId, 0, 0, "b")));
+    var topicData = request.topicData().iterator().next();
+    var first = topicData.partitionData().getFirst();
+    var second = new ProduceRequestData.PartitionProduceData().setIndex(secondIndex)
+        .setRecords(Requests.createBatchAt(11, producerId, 0, 0, "b"));
+    topicData.setPartitionData(secondIndex < firstIndex ? List.of(second, first) : List.of(first, second));
     return Errors.forCode(getPartition(client.<ProduceResponseData>call(request)).errorCode());
   }
 

@@ -140,9 +140,9 @@ final class StateMemory {
     return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the leader's node has no memory for more sessions,"
         + " consumers, snapshots or commands above " + MAX_SMALL_COMMAND_BYTES + " bytes of this log, whose state"
         + " takes " + Units.formatSize(measuredBytes) + " of "
-        + Units.formatSize(budget.getUsedBytes()) + " for all logs. Close sessions, delete their names,"
-        + " unregister consumers, lower snapshots-per-kind, use fewer shards or partitions, or give the nodes a larger"
-        + " heap"));
+        + Units.formatSize(budget.getUsedBytes()) + " for all logs. Remove unclosed sessions with"
+        + " 'tidemark session expire', delete session names, unregister consumers, lower snapshots-per-kind, use fewer"
+        + " shards or partitions, or give the nodes a larger heap"));
   }
 
   /** Call it when a leadership ends, whose last entries may never be applied. */

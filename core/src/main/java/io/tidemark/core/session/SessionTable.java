@@ -138,6 +138,10 @@ public final class SessionTable {
           openSession(entry, token, actor, open.name(), maxRecordBytes, formatVersion);
       case SessionCommand.CloseSession close -> closeSession(close.sessionId());
       case SessionCommand.DeleteSession delete -> deleteSession(delete);
+      case SessionCommand.ExpireSessions expire -> {
+        expireSessions(anonymousSessions, expire.keptCount());
+        yield Response.DONE;
+      }
     };
   }
 

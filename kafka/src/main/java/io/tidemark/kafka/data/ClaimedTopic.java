@@ -1,6 +1,5 @@
 package io.tidemark.kafka.data;
 
-import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.kafka.access.BatchScan;
@@ -19,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;

@@ -144,7 +144,7 @@ class StateSizeTest extends MoveScenario {
   }
 
   @Test
-  void refusesAnonymousSessionsBeyondTheBudgetAndExpiresNone() {
+  void refusesAnonymousSessionsBeyondTheBudgetUntilAnOperatorExpiresThem() {
     limitHeap();
     long oldestId = openSession();
     List<Response> responses = IntStream.range(0, 12).boxed()
@@ -154,6 +154,10 @@ class StateSizeTest extends MoveScenario {
     assertThat(getBudget(nodeE).getUsedBytes()).isLessThan(getBudget(nodeE).getLimitBytes() * 5 / 4);
     assertThat(cluster.awaitResult(sendBatch(cluster.awaitLeader(logId), oldestId, 0, 1)))
         .isInstanceOf(SessionResponse.Appended.class);
+
+    commitCommand(new SessionCommand.ExpireSessions(100, "their producers have crashed"));
+    cluster.runFor(OBSERVATION_TIME);
+    assertThat(openSessions("operator", List.of("")).getFirst()).isInstanceOf(SessionResponse.SessionOpened.class);
   }
 
   @Test
