@@ -8,7 +8,9 @@ history.
 ## Decision
 
 `run-campaign --archive` is a second kind of run, with sites on separate networks and invariants on the store. It found
-[two](../bugs/archive/restore-at-floor-never-uploads.md) [bugs](../bugs/archive/backup-of-retired-instance.md). It has no
+four bugs: [a restore to the floor](../bugs/archive/restore-at-floor-never-uploads.md),
+[a retired backup](../bugs/archive/backup-of-retired-instance.md), [two writers](../bugs/archive/two-writers-start-instance.md)
+and [a swept upload](../bugs/archive/backup-commits-swept-upload.md). It has no
 partitioned logs or old formats, and prepares each restore in one step. `model/pins` interleaves those steps with a sweep.
 
 ## Left open
@@ -19,3 +21,4 @@ partitioned logs or old formats, and prepares each restore in one step. `model/p
 | A power loss that erases every marker forks the log | Addresses or paths as the identity of a host | A copy on an isolated network has the same. Continuing the instance could delete the original's objects |
 | A grant that 0.3.0 revoked after its log stopped uploading | Omitting the grants of a manifest that is older than its cluster's others | An idle log with a valid grant has the same objects, so every idle log would lose its grants |
 | A restore to the end lacks the floor's snapshot, if that was replaced before its upload and its successor is not archived yet | Delaying the commit until it includes the successor | A backlog could then never be committed in steps |
+| No cut frees a store that is completely full | Deleting below the floor before the cut's entry is archived | The archived state then lacks both those records and the snapshot that replaces them |

@@ -65,6 +65,11 @@ public record ArchiveKeys(String logName, String instance) {
     return getDirectory() + "restores/";
   }
 
+  /** Returns the directory of the {@link ManifestWriter}s that have claimed the instance before its first manifest. */
+  String getWriterDirectory() {
+    return getDirectory() + "writers/";
+  }
+
   /** Returns whether the cluster {@code clusterId} wrote this instance. */
   public boolean isOfCluster(String clusterId) {
     return getClusterId().equals(clusterId);

@@ -1,5 +1,10 @@
 package io.tidemark.archive;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.protocol.codec.Codec;
 import java.util.List;
 import java.util.Map;
 
@@ -14,6 +19,25 @@ import java.util.Map;
  */
 public record ManifestWriter(long generationId, Map<Integer, Long> hostIdsByNodeId, String pinKey,
     List<ManifestId> replaced) {
+  private static final Codec<ManifestWriter> CODEC = Codec.of(ManifestWriter.class);
+
   /** Identifies one manifest, so that a statement about it ends when its instance stores another. */
   public record ManifestId(String instance, long lastIndex, long timeMillis) {}
+
+  /**
+   * Stores this claim on an instance that has no manifest, and returns the intact claims of other generations. Of two
+   * histories that do so at once, at least one finds the other.
+   */
+  public CompletableFuture<List<ManifestWriter>> claimInstance(ObjectStore store, ArchiveKeys keys) {
+    String ownName = Long.toHexString(generationId);
+    List<ManifestWriter> others = new ArrayList<>();
+    return SealedObjects.putValue(store, keys.getWriterDirectory() + ownName, CODEC, this)
+        .thenCompose(_ -> store.listNames(keys.getWriterDirectory(), "", Integer.MAX_VALUE))
+        .thenCompose(names -> Futures.runInSequence(names.stream().filter(name -> !name.equals(ownName)).toList(),
+            name -> SealedObjects.readValue(store, keys.getWriterDirectory() + name, CODEC).thenAccept(others::add)
+                .exceptionallyCompose(error -> ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED)
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.failedFuture(error))))
+        .thenApply(_ -> others);
+  }
 }

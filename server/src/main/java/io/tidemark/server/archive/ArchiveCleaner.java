@@ -33,7 +33,7 @@ final class ArchiveCleaner {
   private final ArchiveAccess archive;
   private final ReplicaAccess replica;
   private final BooleanSupplier isCurrent;
-  private final long startIndex;
+  private long startIndex;
   private @Nullable GarbageCollector collector;
 
   /** The last committed manifest, if no sweep has followed it. */
@@ -50,6 +50,14 @@ final class ArchiveCleaner {
     startIndex = archive.findState().orElseThrow().archived().index();
     sweepNanos = replica.getNanoTime();
     missingRecordsCheckNanos = sweepNanos;
+  }
+
+  /**
+   * Keeps the unreachable objects up to {@code index} until they expire. A backup can hold the uncommitted entry by
+   * which an earlier leader meant to add them, and commits it when it is restored.
+   */
+  void keepObjectsUpTo(long index) {
+    startIndex = Math.max(startIndex, index);
   }
 
   void onCommit(String manifestName) {

@@ -222,6 +222,7 @@ final class ArchiveCoordinator {
     }
     ArchiveState state = archive.findState().orElseThrow();
     minCheckpointIndex = lastCheckpointIndex;
+    cleaner.keepObjectsUpTo(claim.getStoredIndex());
     plannedIndex = state.roots().isEmpty()
         ? replica.getExtent().findSegmentStart(state.archived().offset()).getIndex()
         : state.archived().index();

@@ -53,13 +53,15 @@ final class InstanceClaim {
   private final Consumer<Failure> onFailure;
   private final VoterHosts hosts;
   private List<ManifestWriter.ManifestId> replaced = List.of();
+  private boolean hasManifest;
+  private long storedIndex;
 
   InstanceClaim(ArchiveAccess archive, BooleanSupplier isCurrent, Proposer proposer, Runnable onClaimed,
       Consumer<Failure> onFailure) {
     this.archive = archive;
     this.isCurrent = isCurrent;
     this.proposer = proposer;
-    this.onClaimed = onClaimed;
+    this.onClaimed = () -> excludeOtherWriters(onClaimed);
     this.onFailure = onFailure;
     replica = archive.replica();
     keys = archive.getKeys();
@@ -68,15 +70,22 @@ final class InstanceClaim {
 
   /** Calls {@code onClaimed} or {@code onFailure}, or commits a fork, which ends the coordinator. */
   void claimInstance() {
+    hasManifest = true;
     var _ = hosts.queryVoters();
     runOnTree(tree -> Manifest.readNewest(tree.store(), keys), newest -> newest.ifPresentOrElse(this::checkManifest,
         () -> runOnTree(tree -> Retirement.isRetired(tree.store(), keys), isRetired -> {
           if (isRetired) {
             forkInstance("it is retired");
           } else {
+            hasManifest = false;
             requireCurrentStore(0, () -> inspectOtherInstances(!getState().pinKey().isEmpty()));
           }
         }, onFailure)), failure -> onUnreadableManifest(failure, getGenerationId() == 0));
+  }
+
+  /** Returns the last index of the manifest that was the newest at the claim, or 0. */
+  long getStoredIndex() {
+    return storedIndex;
   }
 
   /** Runs {@code onChanged} if the next manifest would name other hosts than now. */
@@ -111,6 +120,7 @@ final class InstanceClaim {
   private void checkManifest(Manifest newest) {
     boolean isSameGeneration = newest.isOfGeneration(getGenerationId());
     long lastIndex = newest.getRange().lastIndex();
+    storedIndex = lastIndex;
     ArchiveState state = getState();
     if (newest.roots().equals(state.roots()) || isSameGeneration && lastIndex < state.archived().index()) {
       // An older manifest of this generation shows an older copy of the store, which each upload then reports.
@@ -178,6 +188,28 @@ final class InstanceClaim {
     }
   }
 
+  /** Without a manifest, nothing else would keep a copy of the cluster from starting the same instance at once. */
+  private void excludeOtherWriters(Runnable next) {
+    if (hasManifest || !hasFormat4()) {
+      next.run();
+      return;
+    }
+    awaitHosts(() -> {
+      if (!hosts.hasQuorum()) {
+        fail("most voters have not reported their hosts");
+        return;
+      }
+      ManifestWriter writer = describeWriter().orElseThrow();
+      runOnTree(tree -> writer.claimInstance(tree.store(), keys), others -> {
+        if (others.stream().allMatch(hosts::includesWriter)) {
+          next.run();
+        } else {
+          forkInstance("other hosts have claimed it");
+        }
+      }, onFailure);
+    });
+  }
+
   /** Damage must not stop the uploads. {@code isOwn} tells whether only this history can have written the manifest. */
   private void onUnreadableManifest(Failure failure, boolean isOwn) {
     if (failure.code() != ErrorCode.CORRUPT_DATA) {
@@ -215,10 +247,16 @@ final class InstanceClaim {
   }
 
   private void reconcileFloor(List<Manifest> others) {
+    ArchiveKeys source = getSource(getState().pinKey());
+    runOnTree(tree -> Retirement.isRetired(tree.store(), source), isRetired -> findDeletedRecords(others, isRetired),
+        onFailure);
+  }
+
+  private void findDeletedRecords(List<Manifest> others, boolean isRetired) {
     long firstOffset = replica.getState().getFirstOffset();
     List<Manifest> related = others.stream().filter(other -> other.descriptor().firstOffset() == firstOffset).toList();
     ArchiveKeys source = getSource(getState().pinKey());
-    boolean isRetired = related.stream().noneMatch(other -> other.keys().equals(source));
+    
     // A successor deletes the objects of a retired instance by its own indexes, so its floor does not limit them.
     long highestFloorOffset = isRetired ? Long.MAX_VALUE
         : related.stream().mapToLong(Manifest::floorOffset).max().orElse(firstOffset);

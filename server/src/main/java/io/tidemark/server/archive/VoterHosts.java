@@ -56,17 +56,18 @@ final class VoterHosts {
     return replica.getRaft().getMembership().isQuorum(reportedIdsByNodeId::containsKey);
   }
 
-  /**
-   * Returns whether these hosts wrote {@code manifest}. One common host is no proof, since a copy can run
-   * on a host that the original has left.
-   */
   boolean includesWriterOf(Manifest manifest) {
-    long commonCount = reportedIdsByNodeId.values().stream().filter(manifest::isOfHost).count();
-    long otherCount = manifest.writer().map(ManifestWriter::hostIdsByNodeId).stream()
-        .flatMap(writerIds -> reportedIdsByNodeId.entrySet().stream()
-            .filter(host -> writerIds.containsKey(host.getKey()) && !manifest.isOfHost(host.getValue())))
-        .count();
-    return commonCount > otherCount && (manifest.writer().isEmpty() || hasQuorum() || !canQuery());
+    return manifest.writer().map(this::includesWriter)
+        .orElseGet(() -> reportedIdsByNodeId.values().stream().anyMatch(manifest::isOfHost));
+  }
+
+  /** One common host is no proof, since a copy of the cluster can run on a host that the original has left. */
+  boolean includesWriter(ManifestWriter writer) {
+    Map<Integer, Long> writerIds = writer.hostIdsByNodeId();
+    long commonCount = reportedIdsByNodeId.values().stream().filter(writerIds::containsValue).count();
+    long otherCount = reportedIdsByNodeId.entrySet().stream()
+        .filter(host -> writerIds.containsKey(host.getKey()) && !writerIds.containsValue(host.getValue())).count();
+    return commonCount > otherCount && (hasQuorum() || !canQuery());
   }
 
   /** Takes the ids of the voters that do not answer from an earlier manifest of the same hosts. */

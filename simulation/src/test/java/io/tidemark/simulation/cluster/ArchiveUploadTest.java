@@ -84,6 +84,49 @@ class ArchiveUploadTest extends ArchiveScenario {
         });
   }
 
+  @Test
+  void copyAndOriginalThatStartAnInstanceAtOnceDoNotShareIt() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    cluster.getObjectStore().refuseRequests((_, key) -> key.startsWith("events/"));
+    log = awaitResult(cluster.client.getAsyncClient().createLog("events",
+        findState().orElseThrow().getSettings().toMap(), TIMEOUT));
+    appendValue(log, "b");
+    cluster.getNode(1).kill();
+    SimulatedNode copy = cluster.startCopyAtOtherAddress(1);
+    copy.kill();
+    // The original's manifest is still under way when the copy starts.
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+    cluster.getObjectStore().setExtraLatency((operation, key) -> Duration
+        .ofSeconds(operation == SimulatedObjectStore.Operation.PUT && key.contains("/manifests/") ? 20 : 0));
+    cluster.getNode(1).start();
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNode(1).kill();
+
+    copy.start();
+    cluster.runFor(Duration.ofMinutes(1));
+
+    assertThat(createReader().listManifests("events")).hasSize(2);
+  }
+
+  @Test
+  void objectsOfAnUncommittedManifestOutlastTheNextLeadersSweeps() {
+    startWithLog(3);
+    appendAndArchive("a", 1);
+    cluster.getObjectStore().refuseRequests(
+        (operation, key) -> operation == SimulatedObjectStore.Operation.LIST && key.endsWith("/manifests/"));
+    appendValue(log, "b");
+    cluster.runFor(Duration.ofSeconds(1));
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+    String lastKey = createReader().selectManifest(LOG_NAME, "").roots().getLast().slice().key();
+    cluster.getNodes().forEach(SimulatedNode::start);
+
+    appendAndArchive("c", 3);
+
+    assertThat(listKeys("/entries/")).contains(lastKey);
+  }
+
   /** A known issue: a restore needs the records below a cut until the cut's entry and snapshot are archived. */
   @Test
   void expectedToFailCutFreesAFullStore() {
