@@ -1,12 +1,12 @@
 package io.tidemark.archive;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.protocol.codec.Codec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Which history of a log stored a {@link Manifest}, and on which hosts. A copy of a cluster has all ids of its

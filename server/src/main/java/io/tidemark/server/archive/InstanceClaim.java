@@ -256,7 +256,7 @@ final class InstanceClaim {
     long firstOffset = replica.getState().getFirstOffset();
     List<Manifest> related = others.stream().filter(other -> other.descriptor().firstOffset() == firstOffset).toList();
     ArchiveKeys source = getSource(getState().pinKey());
-    
+
     // A successor deletes the objects of a retired instance by its own indexes, so its floor does not limit them.
     long highestFloorOffset = isRetired ? Long.MAX_VALUE
         : related.stream().mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
