@@ -11,6 +11,10 @@ reached them.
 **Fix.** If other hosts wrote the source, the fork takes everything below the source's floor for deleted. On the same hosts
 no sweep can run, so it still looks.
 
+The first version took a source without a readable manifest for retired, and then counted every other floor. An
+independent model-run test made a running log adopt the floor of a drill that way. Only an instance that can sweep counts.
+
 **Cost.** A backup that is restored on other hosts gives up cut records that no sweep had deleted yet.
 
-**Test.** `MissingRecordsTest.forkReliesOnNoObjectThatARunningSweepIsAboutToDelete`.
+**Test.** `MissingRecordsTest.forkReliesOnNoObjectThatARunningSweepIsAboutToDelete` and
+`forkOfADamagedOrRetiredInstanceIgnoresTheFloorOfAnUnrelatedOne`.

@@ -262,13 +262,21 @@ final class InstanceClaim {
         : related.stream().mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
     // A sweep may have listed the pins before this fork's was stored, unless it was one of this log's hosts.
     long sweptOffset =
-        related.stream().filter(other -> (isRetired || other.keys().equals(source)) && !hosts.includesWriterOf(other))
+        related.stream().filter(other -> maySweep(other, source, isRetired) && !hosts.includesWriterOf(other))
             .mapToLong(Manifest::floorOffset).max().orElse(0);
     long floorOffset = archive.getView().getReadableOffset();
     runOnTree(tree -> Retirement.findHighestFloor(tree.store(), keys.logName(), firstOffset).thenCompose(
         retiredOffset -> InheritedObjects.findIntactOffset(tree, floorOffset,
             Math.max(highestFloorOffset, retiredOffset), sweptOffset)),
         found -> found.ifPresentOrElse(this::skipDeletedRecords, onClaimed), onFailure);
+  }
+
+  /** Only a retirement lets a successor delete the objects of {@code source}, or releases those that it inherited. */
+  private boolean maySweep(Manifest other, ArchiveKeys source, boolean isRetired) {
+    String forkPinKey = other.writer().map(ManifestWriter::pinKey).orElse("");
+    String pinKey = forkPinKey.isEmpty() ? other.descriptor().initialSettings().archiveOrigin() : forkPinKey;
+    return other.keys().equals(source) || isRetired && (pinKey.startsWith(source.getRestoreDirectory())
+        || getState().roots().stream().anyMatch(root -> root.slice().key().startsWith(other.keys().getEntryDirectory())));
   }
 
   private static ArchiveKeys getSource(String pinKey) {

@@ -1,5 +1,9 @@
 package io.tidemark.simulation.cluster;
 
+import java.util.List;
+import io.tidemark.archive.ManifestWriter;
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.Retirement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -133,6 +137,28 @@ class MissingRecordsTest extends ArchiveScenario {
     assertThat(getState().getFloor().offset()).isEqualTo(isEvictable ? 3 : 0);
     assertThat(((Response.Trimmed) commitCommand(log, new PolicyCommand.Trim(8))).floorOffset())
         .isEqualTo(isEvictable ? 8 : 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void forkOfADamagedOrRetiredInstanceIgnoresTheFloorOfAnUnrelatedOne(boolean isRetired) {
+    startWithLog(1);
+    appendAndArchive("a", 8);
+    cluster.getNode(1).kill();
+    Manifest own = createReader().selectManifest(LOG_NAME, "");
+    if (isRetired) {
+      Retirement.retireInstance(createReader(), own);
+    } else {
+      cluster.getObjectStore().getObjects().get(listKeys("/manifests/").getLast())[20] ^= 1;
+    }
+    new Manifest(ArchiveKeys.create(LOG_NAME, "drill", 7, 0), own.descriptor().withLogId(7), own.roots(), 4, List.of(), 0,
+        own.access(), false, Optional.of(new ManifestWriter(0, Map.of(1, 0xabL), "", List.of())))
+        .putManifest(cluster.getObjectStore().getDirectView(), ArchiveKeys.formatName(1, 1)).join();
+
+    rebootAllHosts();
+    appendAndArchive("b", 1);
+
+    assertThat(readFromFloor()).hasSize(9);
   }
 
   private void publishSnapshot(long offset) {
