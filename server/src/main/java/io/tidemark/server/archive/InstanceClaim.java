@@ -276,7 +276,8 @@ final class InstanceClaim {
     String forkPinKey = other.writer().map(ManifestWriter::pinKey).orElse("");
     String pinKey = forkPinKey.isEmpty() ? other.descriptor().initialSettings().archiveOrigin() : forkPinKey;
     return other.keys().equals(source) || isRetired && (pinKey.startsWith(source.getRestoreDirectory())
-        || getState().roots().stream().anyMatch(root -> root.slice().key().startsWith(other.keys().getEntryDirectory())));
+        || getState().roots().stream()
+            .anyMatch(root -> root.slice().key().startsWith(other.keys().getEntryDirectory())));
   }
 
   private static ArchiveKeys getSource(String pinKey) {

@@ -119,10 +119,13 @@ class ArchiveUploadTest extends ArchiveScenario {
     cluster.runFor(Duration.ofSeconds(1));
     cluster.getNodes().forEach(SimulatedNode::kill);
     cluster.getObjectStore().refuseRequests((_, _) -> false);
-    String lastKey = createReader().selectManifest(LOG_NAME, "").roots().getLast().slice().key();
+    Manifest uncommitted = createReader().selectManifest(LOG_NAME, "");
+    assertThat(uncommitted.getRange().endOffset()).isEqualTo(2);
+    String lastKey = uncommitted.roots().getLast().slice().key();
     cluster.getNodes().forEach(SimulatedNode::start);
 
     appendAndArchive("c", 3);
+    cluster.runFor(TIMEOUT);
 
     assertThat(listKeys("/entries/")).contains(lastKey);
   }

@@ -1,14 +1,13 @@
 package io.tidemark.simulation.cluster;
 
-import java.util.List;
-import io.tidemark.archive.ManifestWriter;
-import io.tidemark.archive.ArchiveKeys;
-import io.tidemark.archive.Retirement;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.ManifestWriter;
+import io.tidemark.archive.Retirement;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.retention.RetentionState;
@@ -21,6 +20,7 @@ import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -151,7 +151,8 @@ class MissingRecordsTest extends ArchiveScenario {
     } else {
       cluster.getObjectStore().getObjects().get(listKeys("/manifests/").getLast())[20] ^= 1;
     }
-    new Manifest(ArchiveKeys.create(LOG_NAME, "drill", 7, 0), own.descriptor().withLogId(7), own.roots(), 4, List.of(), 0,
+    new Manifest(ArchiveKeys.create(LOG_NAME, "drill", 7, 0), own.descriptor().withLogId(7), own.roots(), 4, List.of(),
+        0,
         own.access(), false, Optional.of(new ManifestWriter(0, Map.of(1, 0xabL), "", List.of())))
         .putManifest(cluster.getObjectStore().getDirectView(), ArchiveKeys.formatName(1, 1)).join();
 
