@@ -5,11 +5,11 @@ eviction. An unregistration with an old token removed a consumer that had since 
 
 **Cause.** The token of a whole log is that of partition 0, and the other partitions got no precondition, or one with the epoch that had just been read.
 
-**Fix.** What the token cannot vouch for is refused, and the error names the partition in which to make the change. A token of an evicted partition 0 covers the evictions of the
-others, which are changed first so that a repetition stays valid.
+**Fix.** A token for the whole log has a digest of the consumer's states in the later partitions. A token of partition 0 is refused where a later partition has an eviction or a
+rewind that it cannot vouch for. Those partitions are changed first, so that a repetition stays valid.
 
-**Rejected.** A digest of all partitions' epochs in the token: a removal that was interrupted could not be verified again, and reads of partition 0 could not issue it.
+**Failed attempt.** The refusals alone. A second test showed that an opening in a later partition then outdates no token.
 
-**Cost.** To remove a lagging consumer that was rewound or registered again, a caller with a token needs one request per such partition. An opening of a later partition alone does not outdate the token.
+**Cost.** The token of a whole log needs every partition's majority, and release 0.3.0 cannot parse it. After an interrupted removal it counts as one of partition 0.
 
-**Test.** `PartitionedClientTest.removalWithATokenOfPartitionZeroSparesARewindOfAnother` and `registrationUndoesEvictionsOnlyWithATokenThatNamesOne`.
+**Test.** The tests of removals and registrations with tokens in `PartitionedClientTest`.

@@ -143,7 +143,7 @@ final class PartitionCommands {
   }
 
   /**
-   * A position token vouches for the evictions in later partitions only if it names one in partition 0. Those are then
+   * A position token vouches for the evictions in later partitions if it names them, or one in partition 0. Those are
    * changed first, so that the token stays valid for a repetition.
    */
   private void registerEvicted(ConsumerCommand.RegisterConsumer registration, Queue<Response.LogLocation> changed) {
@@ -151,13 +151,13 @@ final class PartitionCommands {
     if (token == null || registration.fromOffset() >= 0) {
       return;
     }
-    List<PartitionStart> evicted =
-        findLaterStarts(registration.name()).stream().filter(found -> isEvicted(found.start())).toList();
-    if (!evicted.isEmpty()
-        && findFirstStart(registration.name(), token).filter(PartitionCommands::isEvicted).isEmpty()) {
+    List<PartitionStart> starts = findLaterStarts(registration.name());
+    List<PartitionStart> evicted = starts.stream().filter(found -> isEvicted(found.start())).toList();
+    if (!evicted.isEmpty() && findFirstStart(registration.name(), token)
+        .filter(start -> isEvicted(start) || namesStarts(token, starts)).isEmpty()) {
       throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(registration.name())
           + " is evicted in partition " + Names.quote(evicted.get(0).partition().name()) + ", and the request names no "
-          + "epoch of that eviction; register it there, with the position token of that partition");
+          + "epoch of that eviction; check its state, and give the position token that is issued for it now");
     }
     commitUnlessChanged(evicted, registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
   }
@@ -198,15 +198,34 @@ final class PartitionCommands {
     if (firstStart.isEmpty()) {
       return false;
     }
-    for (PartitionStart found : starts) {
-      if (found.start().rewindEndOffset() > 0 && !isEvicted(found.start())) {
-        throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(name) + " was rewound or "
-            + "registered again in partition " + Names.quote(found.partition().name()) + ", which a position token of "
-            + "partition 0 does not cover; first unregister it there, with the token of that partition");
-      }
+    // An interrupted removal has left fewer partitions, for which the token is like one of partition 0.
+    boolean isComparable =
+        token.findLaterPartitions().filter(named -> named.count() <= describeStarts(starts).count()).isPresent();
+    if (isComparable ? !namesStarts(token, starts)
+        : starts.stream().anyMatch(found -> found.start().rewindEndOffset() > 0 && !isEvicted(found.start()))) {
+      throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(name) + " was rewound, opened or "
+          + "registered again in a partition that the position token does not show; check its state, and give the "
+          + "token that is issued for it and the whole log " + quoteLogName());
     }
     commitUnlessChanged(starts, new ConsumerCommand.UnregisterConsumer(name), ABSENT_CONSUMER_CODES, changed);
     return true;
+  }
+
+  /** Returns the {@code token} of partition 0, extended by the state of the consumer in the others. */
+  PositionToken addLaterPartitions(PositionToken token, String name) {
+    return token.withLaterPartitions(describeStarts(findLaterStarts(name)));
+  }
+
+  private static boolean namesStarts(PositionToken token, List<PartitionStart> starts) {
+    return token.findLaterPartitions().equals(Optional.of(describeStarts(starts)));
+  }
+
+  /** A read epoch is a hash that includes its partition's id, so their sum changes with any of them. */
+  private static PositionToken.LaterPartitions describeStarts(List<PartitionStart> starts) {
+    List<ConsumerResponse.StartPoint> present =
+        starts.stream().map(PartitionStart::start).filter(start -> start.consumer().isPresent()).toList();
+    return new PositionToken.LaterPartitions(present.size(),
+        present.stream().mapToLong(start -> isEvicted(start) ? -start.readEpoch() : start.readEpoch()).sum());
   }
 
   private Optional<PositionToken> findCheckedToken() {

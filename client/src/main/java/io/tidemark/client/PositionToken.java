@@ -23,12 +23,22 @@ public final class PositionToken {
   public static final PositionToken ANY = new PositionToken(OptionalLong.empty(), Precondition.FORCED);
 
   private static final Pattern TEXT =
-      Pattern.compile("(\\d{1,18})-([0-9a-f]{16})(?:-([0-9a-f]{1,15})-([0-9a-f]{1,15}))?");
+      Pattern.compile("(\\d{1,18})-([0-9a-f]{16})(?:-([0-9a-f]{1,15})-([0-9a-f]{1,15}))?"
+          + "(?:-p(\\d{1,4})-([0-9a-f]{16}))?");
+
+  /** The {@code count} partitions after the first that had the consumer, and a digest of its states there. */
+  record LaterPartitions(int count, long digest) {}
 
   private final OptionalLong logId;
   private final Precondition precondition;
+  private final Optional<LaterPartitions> laterPartitions;
 
   private PositionToken(OptionalLong logId, Precondition precondition) {
+    this(logId, precondition, Optional.empty());
+  }
+
+  private PositionToken(OptionalLong logId, Precondition precondition, Optional<LaterPartitions> laterPartitions) {
+    this.laterPartitions = laterPartitions;
     this.logId = logId;
     this.precondition = precondition;
   }
@@ -49,9 +59,12 @@ public final class PositionToken {
       throw new IllegalArgumentException(
           Names.quote(text) + " is not a position token; pass the one that a read returned, unchanged");
     }
-    return new PositionToken(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)),
-        HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(matcher.group(3), "0")),
-        Optional.ofNullable(matcher.group(4)).map(HexFormat::fromHexDigitsToLong));
+    PositionToken token =
+        new PositionToken(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)),
+            HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(matcher.group(3), "0")),
+            Optional.ofNullable(matcher.group(4)).map(HexFormat::fromHexDigitsToLong));
+    return matcher.group(5) == null ? token : token.withLaterPartitions(
+        new LaterPartitions(Integer.parseInt(matcher.group(5)), HexFormat.fromHexDigitsToLong(matcher.group(6))));
   }
 
   /** Returns the id of the log that issued the token. */
@@ -72,6 +85,15 @@ public final class PositionToken {
     return precondition;
   }
 
+  /** Returns empty unless the token was issued for a consumer of a whole partitioned log. */
+  Optional<LaterPartitions> findLaterPartitions() {
+    return laterPartitions;
+  }
+
+  PositionToken withLaterPartitions(LaterPartitions partitions) {
+    return new PositionToken(logId, precondition, Optional.of(partitions));
+  }
+
   boolean matchesLog(long otherLogId) {
     return logId.orElse(otherLogId) == otherLogId;
   }
@@ -89,12 +111,13 @@ public final class PositionToken {
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return other instanceof PositionToken token && logId.equals(token.logId) && precondition.equals(token.precondition);
+    return other instanceof PositionToken token && logId.equals(token.logId) && precondition.equals(token.precondition)
+        && laterPartitions.equals(token.laterPartitions);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(logId, precondition);
+    return Objects.hash(logId, precondition, laterPartitions);
   }
 
   @Override
@@ -103,6 +126,8 @@ public final class PositionToken {
       return "any log";
     }
     return formatHistory() + precondition.settingsEpoch()
-        .map(epoch -> "-" + Long.toHexString(getConsumerEpoch()) + "-" + Long.toHexString(epoch)).orElse("");
+        .map(epoch -> "-" + Long.toHexString(getConsumerEpoch()) + "-" + Long.toHexString(epoch)).orElse("")
+        + laterPartitions.map(found -> "-p" + found.count() + "-" + HexFormat.of().toHexDigits(found.digest()))
+            .orElse("");
   }
 }

@@ -168,13 +168,15 @@ public final class TidemarkAdmin {
     return createToken(client.resolveFirstPartition(logName, false), 0);
   }
 
-  /** Like {@link #getPositionToken(String)}, with the present epoch of a consumer. */
+  /** Like {@link #getPositionToken(String)}, with the present epoch of a consumer in each partition. */
   public PositionToken getPositionToken(String logName, String consumerName) {
     Response.LogLocation location = client.resolveFirstPartition(logName, false);
     ConsumerResponse.StartPoint start = client.queryLog(location,
         new Query.FindStart(Arguments.requireConsumerName(consumerName)), ConsumerResponse.StartPoint.class);
     ReadOptions.requireConsumer(start, location, consumerName);
-    return createToken(location, start.readEpoch());
+    PositionToken token = createToken(location, start.readEpoch());
+    return location.name().equals(logName) ? token
+        : new PartitionCommands(client, logName).addLaterPartitions(token, consumerName);
   }
 
   private PositionToken createToken(Response.LogLocation location, long consumerEpoch) {

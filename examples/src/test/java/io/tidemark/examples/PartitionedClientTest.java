@@ -193,16 +193,42 @@ class PartitionedClientTest {
     cluster.admin.createPartitionedLog(name, 2, SETTINGS);
     cluster.appendValues(name + ":1", List.of("payment"));
     cluster.admin.registerConsumer(name, ConsumerRegistration.fromEnd("billing").withShardCount(shardCount));
-    TidemarkAdmin conditional = cluster.client.getAdmin(cluster.admin.getPositionToken(name, "billing"));
+    TidemarkAdmin conditional = cluster.client.getAdmin(cluster.admin.getPositionToken(name + ":0", "billing"));
     cluster.admin.rewindConsumer(name + ":1", "billing", 0);
 
     assertThatThrownBy(() -> conditional.unregisterConsumer(name, "billing")).hasMessageContaining("was rewound");
     assertThat(List.of(name + ":0", name + ":1")).noneMatch(found -> cluster.admin.listConsumers(found).isEmpty());
 
-    cluster.client.getAdmin(cluster.admin.getPositionToken(name + ":1", "billing")).unregisterConsumer(name + ":1",
-        "billing");
-    conditional.unregisterConsumer(name, "billing");
-    assertThat(cluster.admin.listConsumers(name + ":0")).isEmpty();
+    cluster.client.getAdmin(cluster.admin.getPositionToken(name, "billing")).unregisterConsumer(name, "billing");
+    assertThat(List.of(name + ":0", name + ":1")).allMatch(found -> cluster.admin.listConsumers(found).isEmpty());
+  }
+
+  @Test
+  void removalWithATokenOfTheWholeLogSparesAnOpeningButCompletesAnInterruption() {
+    cluster.admin.createPartitionedLog("opened", 3, SETTINGS);
+    cluster.admin.registerConsumer("opened", ConsumerRegistration.fromFloor("billing"));
+    String staleToken = cluster.admin.getPositionToken("opened", "billing").toString();
+    cluster.client.openConsumer("opened:1", "billing").close();
+
+    assertThatThrownBy(
+        () -> cluster.client.getAdmin(PositionToken.parse(staleToken)).unregisterConsumer("opened", "billing"))
+        .hasMessageContaining("opened or registered again");
+
+    PositionToken token = cluster.admin.getPositionToken("opened", "billing");
+    cluster.admin.unregisterConsumer("opened:2", "billing");
+    cluster.client.getAdmin(token).unregisterConsumer("opened", "billing");
+    assertThat(List.of("opened:0", "opened:1")).allMatch(name -> cluster.admin.listConsumers(name).isEmpty());
+  }
+
+  /** A known issue: that token says nothing about partition 1. */
+  @Test
+  void expectedToFailRemovalWithATokenOfPartitionZeroSparesAnOpeningOfAnother() {
+    cluster.admin.createPartitionedLog("unnoticed", 2, SETTINGS);
+    cluster.admin.registerConsumer("unnoticed", ConsumerRegistration.fromFloor("billing"));
+    TidemarkAdmin conditional = cluster.client.getAdmin(cluster.admin.getPositionToken("unnoticed:0", "billing"));
+    cluster.client.openConsumer("unnoticed:1", "billing").close();
+
+    assertThatCode(() -> conditional.unregisterConsumer("unnoticed", "billing")).doesNotThrowAnyException();
   }
 
   @Test
@@ -219,7 +245,6 @@ class PartitionedClientTest {
             .hasMessageStartingWith("consumer 'indexer' is evicted"));
     assertThat(cluster.admin.listConsumers("evicted:1").get(0).state()).isEqualTo(ConsumerInfo.State.EVICTED);
 
-    cluster.admin.evictConsumer("evicted:0", "indexer", "test");
     cluster.client.getAdmin(cluster.admin.getPositionToken("evicted", "indexer")).registerConsumer("evicted",
         registration);
     assertThat(List.of("evicted:0", "evicted:1"))
