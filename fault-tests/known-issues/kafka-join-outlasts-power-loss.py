@@ -13,7 +13,7 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
-void joinGroup(String addresses, String groupId, String memberName) {
+KafkaConsumer<byte[], byte[]> joinGroup(String addresses, String groupId, String memberName) {
   var consumer = new KafkaConsumer<>(
       Map.<String, Object>of("bootstrap.servers", addresses, "group.id", groupId, "request.timeout.ms", 3000),
       new ByteArrayDeserializer(), new ByteArrayDeserializer());
@@ -22,11 +22,12 @@ void joinGroup(String addresses, String groupId, String memberName) {
     consumer.poll(Duration.ofMillis(100));
   }
   IO.println(memberName + " joined");
+  return consumer;
 }
 
 void main(String[] arguments) throws Exception {
   // The first member does not poll again, so the rebalance and the second member's request stay pending.
-  joinGroup(arguments[0], "indexer", "first");
+  var first = joinGroup(arguments[0], "indexer", "first");
   Thread.ofPlatform().start(() -> joinGroup(arguments[0], "indexer", "second"));
   try (Admin admin = Admin.create(Map.of("bootstrap.servers", arguments[0]))) {
     while (admin.describeConsumerGroups(List.of("indexer")).all().get().get("indexer").members().size() < 2) {
@@ -36,6 +37,10 @@ void main(String[] arguments) throws Exception {
   IO.println("join pending");
   IO.readln();
   joinGroup(arguments[0], "probe", "probe");
+  // The next coordinator waits for the first member too.
+  while (true) {
+    first.poll(Duration.ofMillis(100));
+  }
 }
 """
 

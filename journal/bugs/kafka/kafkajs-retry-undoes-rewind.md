@@ -6,10 +6,15 @@
 another broker's batch is still being processed, whose end is then committed under the new generation.
 
 **Fix.** Both need a fault that the coordinator can see: a member id on a new connection, a retriable error of a commit, or a join with a removed member's id (`CommitRetries`). A kafkajs member that joins
-within a minute of such a fault gets error 44 above a rewound checkpoint or a restored offset. A restarted process has no member id, and is accepted.
+within a minute of such a fault gets error 22 above a rewound checkpoint or a restored offset, after 1.5 s in which its other retries arrive. That error ends a retry of `commitOffsets()`. Any other commit
+makes kafkajs join again and start over, after which it is accepted.
+
+**Failed attempt.** Error 44 until a restart, which also ended a consumer with `autoCommit`.
 
 **Rejected, not built.** Refusing every kafkajs member ends healthy consumers at each rewind. Error 14 until a fetch shows the progress makes `commitOffsetsIfNecessary` repeat its batch for ever.
 
-**Cost.** If a rewind or a restore coincides with such a fault, a consumer with `autoCommit` crashes too, and must be restarted.
+**Cost.** If a rewind or a restore coincides with such a fault, a consumer repeats its first batch.
+
+**Limit.** An application that mixes both kinds of commit, with a `maxRetryTime` above the recommended second, can still have a retry that outlives that join.
 
 **Test.** `RewoundMemberTest`.

@@ -155,11 +155,9 @@ class RewoundMemberTest {
     joinWith(Requests.createKafkajsJoin(group, log));
     reconnect();
     rewindAndRejoinAsKafkajs();
-    assertThat(List.of(commit(9), commit(1), commit(9))).containsOnly(Errors.POLICY_VIOLATION);
+    assertThat(List.of(commit(1), commit(9))).containsOnly(Errors.ILLEGAL_GENERATION);
 
-    client.call(new LeaveGroupRequestData().setGroupId(group).setMemberId(member.memberId()), 1);
-    reconnect();
-    joinWith(Requests.createKafkajsJoin(group, log));
+    joinWith(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()));
     assertThat(commit(9)).isEqualTo(Errors.NONE);
   }
 
@@ -187,8 +185,9 @@ class RewoundMemberTest {
         .errorCode())
         .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
     joinWith(Requests.createKafkajsJoin(group, log));
+    joinWith(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()));
 
-    assertThat(commit(9)).isEqualTo(Errors.POLICY_VIOLATION);
+    assertThat(commit(9)).isEqualTo(Errors.ILLEGAL_GENERATION);
   }
 
   /** aiokafka names no software, and sends its session timeout in place of its poll interval. */

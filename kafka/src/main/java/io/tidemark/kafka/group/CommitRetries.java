@@ -3,6 +3,8 @@ package io.tidemark.kafka.group;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.message.Failure;
 import java.time.Duration;
 import java.util.Map;
 import java.util.WeakHashMap;
@@ -17,6 +19,10 @@ import java.util.function.LongSupplier;
 final class CommitRetries {
   /** The default request timeout of kafkajs, plus its longest default backoff. */
   static final long MAX_RETRY_INTERVAL_NANOS = Duration.ofSeconds(60).toNanos();
+  /** Above the backoff that the guide recommends, so that all retries arrive before the join that a refusal causes. */
+  static final long REFUSAL_DELAY_NANOS = Duration.ofMillis(1_500).toNanos();
+  static final Failure REFUSAL = Failure.of(ErrorCode.CONSUMER_FENCED,
+      "after a rewind or restore and a fault, the commit may be an old one of kafkajs; the member must join again");
 
   /** {@code sinceNanos} is the time of the last failure or join; before a join, retries may go to another node. */
   private record State(boolean mayRetry, long sinceNanos) {}

@@ -188,6 +188,9 @@ final class ConsumerLease {
       if (offset <= checkpointOffset || restore.isEmpty() && !(isRewound && mayPrecedeRewind(member, offset, start))) {
         return CompletableFuture.completedFuture(Response.DONE);
       }
+      if (member.mayRetryOldCommit) {
+        return CompletableFuture.completedFuture(CommitRetries.REFUSAL);
+      }
       ErrorCode code = restore.isEmpty() ? ErrorCode.CONDITION_FAILED : ErrorCode.HISTORY_DIVERGED;
       Response refusal = Failure.of(code, isResumable
           ? "consumer '" + name + "' of log '" + location.name() + "' was rewound or restored, and the member may have "

@@ -147,6 +147,7 @@ final class Group {
       lostMembers.recordJoin(member);
       members.put(member.id, member);
     }
+    member.mayRetryOldCommit &= !member.hasRefusedRetry;
     member.request = request;
     member.caller = caller;
     CompletableFuture<Member.Joined> result = member.awaitJoin();

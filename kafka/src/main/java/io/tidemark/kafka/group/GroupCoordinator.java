@@ -202,11 +202,8 @@ public final class GroupCoordinator {
 
   private CompletableFuture<KafkaError> attemptCommit(Caller caller, Request header, MemberKey key,
       Partition<CommittedOffset> offset, ObservedEpochs observedEpochs, LateCommitGuard guard, boolean wasDeferred) {
-    Supplier<CompletableFuture<KafkaError>> deferCommit = () -> {
-      var timer = new CompletableFuture<Void>();
-      eventLoop.execute(() -> eventLoop.schedule(LateCommitGuard.DEFERRAL_NANOS, () -> timer.complete(null)));
-      return timer.thenCompose(_ -> attemptCommit(caller, header, key, offset, observedEpochs, guard, true));
-    };
+    Supplier<CompletableFuture<KafkaError>> deferCommit = () -> startTimer(LateCommitGuard.DEFERRAL_NANOS)
+        .thenCompose(_ -> attemptCommit(caller, header, key, offset, observedEpochs, guard, true));
     return resolveConsumer(caller, key.groupId(), offset).thenCompose(resolved -> callGroup(
         new Group.Subscriber(caller, List.of(offset.topic())), key.groupId(), key.memberId(), Function.identity(),
         group -> {
@@ -252,8 +249,14 @@ public final class GroupCoordinator {
                 : CompletableFuture.completedFuture(KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
           }
           Member member = group.getMember(key.memberId());
-          return lease.commitForMember(caller, member, attempt.offset(), metadata).thenApplyAsync(response -> {
+          return lease.commitForMember(caller, member, attempt.offset(), metadata).thenComposeAsync(response -> {
             KafkaError result = finishCommit.apply(response);
+            if (CommitRetries.REFUSAL.equals(response)) {
+              return startTimer(CommitRetries.REFUSAL_DELAY_NANOS).thenApply(_ -> {
+                member.hasRefusedRetry = true;
+                return KafkaError.ILLEGAL_GENERATION;
+              });
+            }
             lease.setAwaitingCommit(member.isKafkajs() && result == KafkaError.COORDINATOR_LOAD_IN_PROGRESS);
             if (result == KafkaError.NONE) {
               member.replayEvidence.recordCommit(location.logId(), attempt.offset());
@@ -263,11 +266,18 @@ public final class GroupCoordinator {
               // Automatic commits hide the error, but clients report the refusal of the join that follows.
               group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
             } else if (ConsumerLease.isRewindRefusal(response) && group.removeIfPolled(member)) {
-              return refuseFormerMember(group, caller, key, false);
+              return CompletableFuture.completedFuture(refuseFormerMember(group, caller, key, false));
             }
-            return resetIfFenced(group, lease, response) ? refuseFormerMember(group, caller, key, false) : result;
+            return CompletableFuture.completedFuture(
+                resetIfFenced(group, lease, response) ? refuseFormerMember(group, caller, key, false) : result);
           }, eventLoop);
         }));
+  }
+
+  private CompletableFuture<Void> startTimer(long delayNanos) {
+    var timer = new CompletableFuture<Void>();
+    eventLoop.execute(() -> eventLoop.schedule(delayNanos, () -> timer.complete(null)));
+    return timer;
   }
 
   CompletableFuture<Group.Description> describeGroup(Caller caller, String groupId) {

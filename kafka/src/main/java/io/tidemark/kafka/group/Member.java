@@ -43,7 +43,9 @@ final class Member {
   boolean mayHoldOldRecords;
   final ReplayEvidence replayEvidence = new ReplayEvidence();
   /** Whether kafkajs may repeat a commit from before this membership; see {@link CommitRetries}. */
-  final boolean mayRetryOldCommit;
+  boolean mayRetryOldCommit;
+  /** Whether a commit was refused for that reason. A retry ends at that error, and only other commits lead to a join. */
+  boolean hasRefusedRetry;
   private final long joinNanos;
   private KafkaMember stored;
   private @Nullable CompletableFuture<Joined> pendingJoin;
