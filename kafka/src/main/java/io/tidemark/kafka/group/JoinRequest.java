@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeoutMillis, String memberId,
     @Nullable String instanceId, String clientId, String protocolType, Map<String, byte[]> protocols,
-    List<String> topics, boolean claimsPartitions) {
+    List<String> topics, boolean claimsPartitions, int version) {
 
   static final String CONSUMER_PROTOCOL = "consumer";
 
@@ -41,7 +41,7 @@ record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeou
       claimsPartitions = subscriptionVersion >= 1 && hasOwnedPartitions(subscription);
     }
     return new JoinRequest(groupId, sessionTimeoutMillis, rebalanceTimeoutMillis, memberId, instanceId,
-        request.getClientId(), protocolType, protocols, topics, claimsPartitions);
+        request.getClientId(), protocolType, protocols, topics, claimsPartitions, request.getVersion());
   }
 
   /** Some clients number the versions of their own assignors, and send none of the later fields. */

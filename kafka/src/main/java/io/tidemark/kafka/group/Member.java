@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Member {
   static final byte[] NO_BYTES = {};
   private static final String KAFKAJS_ASSIGNOR = "RoundRobinAssigner";
-  private static final int DEFAULT_MAX_POLL_INTERVAL_MILLIS = 300_000;
+  private static final int SARAMA_MAX_JOIN_VERSION = 1;
   /** librdkafka checks the poll interval twice a second. */
   private static final int POLL_CHECK_DELAY_MILLIS = 1_000;
   private static final String SARAMA_ID = "sarama";
@@ -88,15 +88,20 @@ final class Member {
     return request.protocols().containsKey(KAFKAJS_ASSIGNOR);
   }
 
-  /** aiokafka, which names no software, sends its session timeout as the rebalance timeout. */
   int getMaxPollIntervalMillis() {
-    return Math.max(request.rebalanceTimeoutMillis(),
-        caller.getSoftware() == ClientSoftware.UNNAMED ? DEFAULT_MAX_POLL_INTERVAL_MILLIS : 0);
+    return computeMaxPollIntervalMillis(caller.getSoftware(), request.version(), request.rebalanceTimeoutMillis());
   }
 
-  /** A client that joins in the background leaves its group once its application has exceeded that interval. */
+  /** aiokafka names no software, and sends its session timeout in place of its poll interval, which is thus unknown. */
+  static int computeMaxPollIntervalMillis(ClientSoftware software, int joinVersion, int rebalanceTimeoutMillis) {
+    return software == ClientSoftware.UNNAMED && joinVersion > SARAMA_MAX_JOIN_VERSION
+        ? Integer.MAX_VALUE
+        : rebalanceTimeoutMillis;
+  }
+
+  /** librdkafka leaves its group once its application has exceeded that interval. */
   boolean hasOutlastedPollInterval(long nowNanos) {
-    return joinsInBackground()
+    return caller.getSoftware().mayBeLibrdkafka()
         && TimeUnit.NANOSECONDS.toMillis(nowNanos - joinNanos) - POLL_CHECK_DELAY_MILLIS > getMaxPollIntervalMillis();
   }
 
