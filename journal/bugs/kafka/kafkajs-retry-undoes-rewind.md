@@ -17,4 +17,8 @@ makes kafkajs join again and start over, after which it is accepted.
 
 **Limit.** An application that mixes both kinds of commit, with a `maxRetryTime` above the recommended second, can still have a retry that outlives that join.
 
+**The fault test.** `KafkaFaultsSuite` once failed `CHECKPOINT_INTEGRITY` under load: after a join, kafkajs delivered its old position instead of the checkpoint. Holding one fetch across a transfer and then
+failing it with error 6 reproduces that, though the original run cannot confirm the cause. No response prevents it, so the driver now drops a batch that was fetched before a join. The checker is
+unchanged, but the suite no longer runs the default `eachBatchAutoResolve`.
+
 **Test.** `RewoundMemberTest`.

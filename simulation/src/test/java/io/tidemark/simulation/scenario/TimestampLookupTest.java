@@ -1,6 +1,7 @@
 package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Query;
@@ -108,6 +109,20 @@ class TimestampLookupTest extends TimeLookupScenario {
     }
     assertThat(findOffset(new Query.FindTimestamp(times.getLast() + 1))).isEqualTo(NO_RECORD);
     assertThat(findOffset(new Query.FindTimestamp(times.get((int) floorOffset - 1)))).isEqualTo(BELOW_FLOOR);
+  }
+
+  /** The running maximum of the deleted records shows only the highest timestamp. */
+  @Test
+  void expectedToFailRefusesADeletedMatchBehindAFutureTimestamp() {
+    upgradeAllNodes();
+    long aheadMillis = getTimeMillis() + Duration.ofMinutes(10).toMillis();
+    appendRecord(getTimeMillis() + Duration.ofDays(365).toMillis());
+    appendRecord(aheadMillis);
+    appendRecords(18, getTimeMillis(), 1);
+    trimTo(15);
+
+    long offset = findOffset(new Query.FindTimestamp(aheadMillis));
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(BELOW_FLOOR)).isInstanceOf(AssertionError.class);
   }
 
   private void upgradeAllNodes() {
