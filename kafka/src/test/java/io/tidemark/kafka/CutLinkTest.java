@@ -1,11 +1,9 @@
 package io.tidemark.kafka;
 
 import static io.tidemark.kafka.TestCluster.repeatUntil;
-import static io.tidemark.kafka.TestCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
-import io.tidemark.client.TidemarkException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -26,12 +24,12 @@ class CutLinkTest {
     try (var cluster = new TestCluster(directory, 3, Map.of("leader-balance-interval", "off"), ClientOptions.DEFAULTS);
         var silentPeer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       List<String> logs = List.of(cluster.createLog(1), cluster.createLog(1));
-      moveLeader(cluster, "tidemark.metadata", 3);
+      cluster.moveLeader("tidemark.metadata", 3);
       cluster.restartNode(1, Map.of("peer-addresses", "2@127.0.0.1:" + silentPeer.getLocalPort()));
       cluster.restartNode(2, Map.of("peer-addresses", "1@127.0.0.1:" + silentPeer.getLocalPort()));
-      logs.forEach(log -> moveLeader(cluster, log, 3));
-      moveLeader(cluster, logs.get(0), 1);
-      moveLeader(cluster, logs.get(1), 2);
+      logs.forEach(log -> cluster.moveLeader(log, 3));
+      cluster.moveLeader(logs.get(0), 1);
+      cluster.moveLeader(logs.get(1), 2);
       logs.forEach(log -> cluster.appendRecords(log, 1));
 
       var request = new MetadataRequestData().setTopics(
@@ -50,16 +48,5 @@ class CutLinkTest {
         }
       }
     }
-  }
-
-  private static void moveLeader(TestCluster cluster, String log, int nodeId) {
-    waitUntil(() -> {
-      try {
-        cluster.getAdmin().transferLeadership(log, nodeId);
-        return cluster.findLeader(log) == nodeId;
-      } catch (TidemarkException _) {
-        return false;
-      }
-    });
   }
 }

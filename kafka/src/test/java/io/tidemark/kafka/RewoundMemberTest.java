@@ -134,10 +134,15 @@ class RewoundMemberTest {
   @ValueSource(booleans = {false, true})
   void acceptsAMemberThatHasOutlastedItsPollIntervalAndJoinedAgain(boolean isRewoundAgain) {
     joinAs("librdkafka");
-    cluster.getAdmin().rewindConsumer(log, group, 0);
-    waitForRemoval();
-    JoinGroupRequestData join = Requests.createJoin(group, "", log).setRebalanceTimeoutMs(500);
-    joinWith(join);
+    // On a slow machine the member can exceed its short timeout before its first commit.
+    TestCluster.waitUntil(() -> {
+      cluster.getAdmin().rewindConsumer(log, group, 0);
+      waitForRemoval();
+      joinWith(Requests.createJoin(group, "", log).setRebalanceTimeoutMs(500));
+      Errors error = commit(10);
+      assertThat(error).isNotEqualTo(Errors.NONE);
+      return error == Errors.POLICY_VIOLATION;
+    });
 
     assertThat(TestCluster.repeatUntil(() -> commit(10), error -> error != Errors.POLICY_VIOLATION))
         .isEqualTo(Errors.UNKNOWN_MEMBER_ID);

@@ -6,6 +6,7 @@ import io.tidemark.client.AppendSession;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.AccessRequest;
@@ -176,6 +177,18 @@ final class TestCluster implements AutoCloseable {
 
   int findLeader(String log) {
     return repeatUntil(() -> getAdmin().getLogStatus(log).leaderId(), processes::containsKey);
+  }
+
+  /** Repeats the transfer, which fails while the node catches up. */
+  void moveLeader(String log, int nodeId) {
+    waitUntil(() -> {
+      try {
+        getAdmin().transferLeadership(log, nodeId);
+        return findLeader(log) == nodeId;
+      } catch (TidemarkException _) {
+        return false;
+      }
+    });
   }
 
   int findCoordinator() {

@@ -55,7 +55,7 @@ class UnavailablePartitionTest {
         ClientOptions.DEFAULTS)) {
       String log = cluster.createLog(2);
       moveLog(cluster, log, List.of(2, 3, 4, 5, 6));
-      cluster.getAdmin().transferLeadership("tidemark.metadata", 1);
+      cluster.moveLeader("tidemark.metadata", 1);
       try (WireClient client = cluster.connectTo(1)) {
         JoinGroupResponseData member = TestCluster.repeatUntil(
             () -> client.<JoinGroupResponseData>call(Requests.createKafkajsJoin("billing", log)),
