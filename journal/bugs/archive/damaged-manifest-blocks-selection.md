@@ -4,6 +4,7 @@
 
 **Cause.** The selection read the manifests of all instances before it applied `--instance`.
 
-**Fix.** A damaged manifest fails only a selection that could mean its instance.
+**Fix.** A damaged manifest fails only a selection that could mean its instance. `archive retire --instance NAME --force`
+retires that instance, but cannot find its pin.
 
 **Test.** `ArchiveHistoryTest.damagedManifestFailsOnlyTheSelectionsThatCouldMeanIt`.

@@ -10,6 +10,9 @@ restarted. `cluster restore` then brought the log back as of its last upload, an
 **Fix.** From format 4 the log's state keeps the mark until its leader has stored it. A deletion passes it to the metadata
 log, whose replicas store it by the same code. Making the deletion wait was rejected: the store may never return.
 
+An independent model-run test found that the marks of about 900 partitions exceeded one command, so the log could not be
+deleted. They now travel in commands of their own.
+
 **Cost.** Each replica retries every 5 s for as long as the store is gone. A log keeps 16 marks, and the metadata log
 16,384. A site that is lost before its store returns still leaves no mark.
 

@@ -53,6 +53,12 @@ public final class InstanceSelector {
         .toList();
   }
 
+  /** Returns the instances that a selector names, and whose newest manifest is damaged. */
+  public List<ArchiveKeys> listNamedDamaged() {
+    reader.listLogNames().forEach(this::listAllManifests);
+    return damagesByInstance.keySet().stream().filter(keys -> selectors.contains(keys.instance())).toList();
+  }
+
   /** Returns whether a selector is the name of that instance. */
   public boolean isNamed(Manifest manifest) {
     return selectors.contains(manifest.keys().instance());

@@ -77,11 +77,18 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
    * refers to it, as after a drill, its own pin is removed too. Blocks.
    */
   public static void retireInstance(ArchiveReader reader, Manifest source) {
+    storeRetirement(reader, source.keys(),
+        new Retirement(reader.findPinKey(source), Optional.of(source.descriptor()), source.floorOffset()));
+  }
+
+  /** Like {@link #retireInstance}, without a readable manifest. Its own pin is then unknown, and stays. Blocks. */
+  public static void retireDamagedInstance(ArchiveReader reader, ArchiveKeys keys) {
+    storeRetirement(reader, keys, new Retirement(Optional.empty(), Optional.empty(), 0));
+  }
+
+  private static void storeRetirement(ArchiveReader reader, ArchiveKeys keys, Retirement retirement) {
     ObjectStore store = reader.getStore();
-    ArchiveKeys keys = source.keys();
-    Optional<String> pointKey = reader.findPinKey(source);
-    ArchiveReader.awaitResult(SealedObjects.putValue(store, keys.getRetirementKey(), CODEC,
-        new Retirement(pointKey, Optional.of(source.descriptor()), source.floorOffset()))
+    ArchiveReader.awaitResult(SealedObjects.putValue(store, keys.getRetirementKey(), CODEC, retirement)
         .thenCompose(_ -> store.listNames(keys.getManifestDirectory(), "", Integer.MAX_VALUE))
         .thenCompose(
             names -> Futures.runInSequence(names, name -> store.deleteObject(keys.getManifestDirectory() + name))));

@@ -50,15 +50,6 @@ public final class ArchiveOptions {
     return new InstanceSelector(reader, instances);
   }
 
-  /** Returns the newest manifest of each selected instance of each log, and fails if there is none. */
-  public List<Manifest> listManifests(InstanceSelector selector, List<String> logNames) {
-    List<Manifest> manifests = logNames.stream().flatMap(name -> selector.listManifests(name).stream()).toList();
-    if (manifests.isEmpty()) {
-      throw createNoMatchFailure();
-    }
-    return manifests;
-  }
-
   public CommandFailure createNoMatchFailure() {
     return new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive at " + uri + " has no matching log");
   }

@@ -190,15 +190,15 @@ public final class ArchiveCommands {
     @Override
     protected void run() {
       archive.useArchive(reader -> {
+        boolean hasRetiredDamaged = force && retireDamagedInstances(reader);
         InstanceSelector selector = archive.createSelector(reader);
         // A damaged manifest of another cluster must not prevent the retirement.
-        List<Manifest> sources = archive.listManifests(
-            archive.hasSelectors() ? selector : new InstanceSelector(reader, List.of(clusterId)), reader.listLogNames())
-            .stream()
+        InstanceSelector listing = archive.hasSelectors() ? selector : new InstanceSelector(reader, List.of(clusterId));
+        List<Manifest> sources = reader.listLogNames().stream().flatMap(name -> listing.listManifests(name).stream())
             .filter(source -> source.keys().isOfCluster(clusterId)
                 && (archive.hasSelectors() && force || Retirement.hasSuccessor(reader, source.keys())))
             .toList();
-        if (sources.isEmpty()) {
+        if (sources.isEmpty() && !hasRetiredDamaged) {
           throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive has no instance of cluster "
               + Names.quote(clusterId) + " from which a log was restored; 'archive verify' lists the instances");
         }
@@ -218,6 +218,20 @@ public final class ArchiveCommands {
                       : ""));
         }
       });
+    }
+
+    private boolean retireDamagedInstances(ArchiveReader reader) {
+      List<ArchiveKeys> damaged =
+          archive.createSelector(reader).listNamedDamaged().stream().filter(keys -> keys.isOfCluster(clusterId)).toList();
+      for (ArchiveKeys keys : damaged) {
+        Retirement.retireDamagedInstance(reader, keys);
+        getOutput().printResult(
+            Results.createLogResult(keys.logName()).put("instance", keys.instance()).put("pins",
+                Retirement.listPinKeys(reader, keys)),
+            "Retired instance " + keys.instance() + " of log " + keys.logName() + ". Its manifest was damaged, so a "
+                + "pin that it has on another instance stays.");
+      }
+      return !damaged.isEmpty();
     }
 
     private static void requireCompleteSuccessor(ArchiveReader reader, Manifest source) {

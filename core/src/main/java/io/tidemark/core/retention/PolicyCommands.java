@@ -100,8 +100,10 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     if (!data.isMetadataLog()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "only the metadata log records the deletion of others");
     }
-    new DecisionWriter(data, entry, validateText("actor", command.actor())).addDecision(Decision.Type.LOG_DELETION,
-        validateText("log name", command.logName()), validateText("reason", command.reason()));
+    if (data.formatVersion < FormatVersion.V4 || !command.logName().isEmpty()) {
+      new DecisionWriter(data, entry, validateText("actor", command.actor())).addDecision(Decision.Type.LOG_DELETION,
+          validateText("log name", command.logName()), validateText("reason", command.reason()));
+    }
     command.endMarks().forEach(new ArchiveCommands(data, entry)::addEndMark);
     return Response.DONE;
   }

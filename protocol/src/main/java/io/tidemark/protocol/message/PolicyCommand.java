@@ -34,6 +34,7 @@ public sealed interface PolicyCommand extends Command.RetentionCommand {
   /**
    * Keeps the decision of a deleted log in the metadata log. Needs format 2. Answered with {@link Response.Done}.
    *
+   * @param logName from format 4 on, empty in a command that only carries {@code endMarks}
    * @param endMarks those that the deleted log could not store; they need format 4
    */
   @WireTag(40)

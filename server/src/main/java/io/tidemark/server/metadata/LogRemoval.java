@@ -1,5 +1,7 @@
 package io.tidemark.server.metadata;
 
+import java.util.stream.Gatherers;
+import io.tidemark.protocol.codec.Codec;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.ConcurrentCalls;
@@ -35,6 +37,10 @@ import java.util.stream.Stream;
  * controller does if that node has failed. Repeating it changes nothing.
  */
 public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, MetadataLog metadataLog) {
+  private static final Codec<ArchiveEndMark> END_MARK_CODEC = Codec.of(ArchiveEndMark.class);
+  /** Half the limit of a command. */
+  private static final int MAX_END_MARK_BATCH_BYTES = 32 << 10;
+
   /**
    * Keeps the log's last decision in the metadata log, and then removes the log from the catalog. If it is a first
    * partition, the others commit their deletion before that, and one record removes all. Fails with LOG_IN_USE while
@@ -49,10 +55,11 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
         : 0;
     return ConcurrentCalls.callEach(partitions.stream().skip(1).toList(), later -> markDeleted(log, later))
         .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::awaitArchiveClosed))
-        .thenCompose(answers -> copyLastDecision(log, answers.stream().flatMap(Optional::stream)
+        .thenCompose(answers -> handOverEndMarks(answers.stream().flatMap(Optional::stream)
             .flatMap(answer -> answer instanceof ArchiveMessage.ArchiveClosed closed ? closed.endMarks().stream()
                 : Stream.empty())
             .toList()))
+        .thenCompose(_ -> copyLastDecision(log))
         .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::readEndOffset))
         .thenCompose(endOffsets -> metadataLog.appendRecord(
             new CatalogRecord.LogDeleted(log.getLogId(), endOffsets.stream().reduce(minEndOffset, Math::max)),
@@ -122,15 +129,24 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
     return callUnlessLost(log, location -> client.queryLog(location, query, LogAdministration.STEP_TIMEOUT));
   }
 
-  private CompletableFuture<Response> copyLastDecision(LogMetadata log, List<ArchiveEndMark> endMarks) {
+  /** The marks of thousands of partitions exceed one command. Adding a mark twice changes nothing. */
+  private CompletableFuture<?> handOverEndMarks(List<ArchiveEndMark> endMarks) {
+    int maxMarkBytes =
+        endMarks.stream().mapToInt(mark -> END_MARK_CODEC.encode(mark).length).max().orElse(MAX_END_MARK_BATCH_BYTES);
+    return ConcurrentCalls.callEach(
+        endMarks.stream().gather(Gatherers.windowFixed(Math.max(1, MAX_END_MARK_BATCH_BYTES / maxMarkBytes))).toList(),
+        batch -> client.commitCommand(metadataLog.getLocation(), new PolicyCommand.RecordLogDeletion("", "", "", batch),
+            LogAdministration.STEP_TIMEOUT));
+  }
+
+  private CompletableFuture<Response> copyLastDecision(LogMetadata log) {
     if (metadataLog.getCatalog().getFormatVersion() < FormatVersion.V2) {
       return CompletableFuture.completedFuture(Response.DONE);
     }
     return queryUnlessLost(log, new Query.FindDecision(Long.MAX_VALUE))
         .thenCompose(answer -> answer.orElse(Response.DONE) instanceof RetentionResponse.DecisionList list
             ? recordDecision(Partitions.getLogName(log.getName()), list.decisions().stream().findFirst().orElseThrow(
-                () -> new IllegalArgumentException("log '" + log.getName() + "' has not committed its deletion")),
-                endMarks)
+                () -> new IllegalArgumentException("log '" + log.getName() + "' has not committed its deletion")))
             : CompletableFuture.completedFuture(Response.DONE));
   }
 
@@ -142,11 +158,11 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
                 .orElse(log.descriptor().firstOffset() + Catalog.LOST_RECORD_COUNT));
   }
 
-  private CompletableFuture<Response> recordDecision(String logName, Decision decision, List<ArchiveEndMark> endMarks) {
+  private CompletableFuture<Response> recordDecision(String logName, Decision decision) {
     var command =
         new PolicyCommand.RecordLogDeletion(logName, decision.actor(), decision.reason() + " with the floor at "
             + decision.floorOffset() + ", by decision " + decision.decisionId() + " with hash " + decision.hash(),
-            endMarks);
+            List.of());
     // Every node derives the same token, so the decision is recorded once.
     long token = HexFormat.fromHexDigitsToLong(decision.hash(), 0, 2 * Long.BYTES) | 1;
     return client.callLeader(metadataLog.getLocation(),

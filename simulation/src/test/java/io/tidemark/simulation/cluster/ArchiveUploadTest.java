@@ -1,5 +1,8 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.archive.Retirement;
+import java.util.Optional;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -128,6 +131,42 @@ class ArchiveUploadTest extends ArchiveScenario {
     cluster.runFor(TIMEOUT);
 
     assertThat(listKeys("/entries/")).contains(lastKey);
+  }
+
+  @Test
+  void endMarksThatExceedOneCommandDoNotBlockADeletion() {
+    startWithLog(1);
+    String name = "n".repeat(90);
+    String uri = SimulatedObjectStore.URI + ("/" + "d".repeat(100)).repeat(4);
+    awaitResult(cluster.client.getAsyncClient().createLog(name, Map.of("archive-uri", uri), Optional.empty(), 128,
+        TIMEOUT));
+    cluster.runFor(TIMEOUT);
+    cluster.getObjectStore().refuseRequests((_, _) -> true);
+    var partitions = awaitResult(cluster.client.getAsyncClient().resolvePartitions(name, TIMEOUT));
+    partitions
+        .forEach(partition -> commitCommand(partition, new PolicyCommand.UpdateSettings(Map.of("archive-uri", ""))));
+
+    awaitResult(deleteLog(partitions.getFirst()));
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+    cluster.runFor(TIMEOUT);
+
+    assertThat(listKeys("/ended-")).hasSize(128);
+  }
+
+  @Test
+  void instanceThatALogLeftForADamagedManifestCanBeRetired() {
+    startWithLog(1);
+    appendAndArchive("a", 2);
+    String instance = createReader().selectManifest(LOG_NAME, "").keys().instance();
+    cluster.getObjectStore().getObjects().get(listKeys("/manifests/").getLast())[20] ^= 1;
+    rebootAllHosts();
+    appendAndArchive("b", 1);
+    assertThatThrownBy(() -> readArchive("")).hasMessageContaining("damaged");
+
+    new InstanceSelector(createReader(), List.of(instance)).listNamedDamaged()
+        .forEach(keys -> Retirement.retireDamagedInstance(createReader(), keys));
+
+    assertThat(readArchive("")).containsExactly("a0", "a1", "b0");
   }
 
   /** A known issue: a restore needs the records below a cut until the cut's entry and snapshot are archived. */
