@@ -2,7 +2,6 @@ package io.tidemark.cli.command;
 
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.InstanceSelector;
-import io.tidemark.archive.Manifest;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStores;
 import io.tidemark.archive.store.S3Options;

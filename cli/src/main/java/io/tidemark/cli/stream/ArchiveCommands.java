@@ -222,7 +222,8 @@ public final class ArchiveCommands {
 
     private boolean retireDamagedInstances(ArchiveReader reader) {
       List<ArchiveKeys> damaged =
-          archive.createSelector(reader).listNamedDamaged().stream().filter(keys -> keys.isOfCluster(clusterId)).toList();
+          archive.createSelector(reader).listNamedDamaged().stream().filter(keys -> keys.isOfCluster(clusterId))
+              .toList();
       for (ArchiveKeys keys : damaged) {
         Retirement.retireDamagedInstance(reader, keys);
         getOutput().printResult(

@@ -1,7 +1,5 @@
 package io.tidemark.server.metadata;
 
-import java.util.stream.Gatherers;
-import io.tidemark.protocol.codec.Codec;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.ConcurrentCalls;
@@ -11,6 +9,7 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.ArchiveMessage;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /**

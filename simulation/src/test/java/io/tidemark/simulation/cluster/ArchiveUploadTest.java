@@ -1,13 +1,11 @@
 package io.tidemark.simulation.cluster;
 
-import io.tidemark.archive.Retirement;
-import java.util.Optional;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.Retirement;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
@@ -15,6 +13,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
