@@ -26,14 +26,13 @@ import org.junit.jupiter.api.io.TempDir;
 /** A disk restore of the metadata log loses the revocations since the copy. */
 @Tag("long")
 class RestoredRightsTest {
-  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
   private static final Grant REVOKED_GRANT = new Grant("former", Right.ADMIN, "*");
 
   private @TempDir Path directory;
 
   @Test
   void honorsNoRestoredRightUntilAdminUserConfirms() throws Exception {
-    try (var cluster = new SecureCluster(directory, NODE_IDS.size(), Map.of())) {
+    try (var cluster = new SecureCluster(directory, 1, Map.of())) {
       cluster.admin.getAdmin().createLog("orders");
       cluster.admin.getAccess().addGrant(REVOKED_GRANT);
       cluster.admin.getAccess().addGrant(new Grant("reader", Right.READ, "orders"));
@@ -41,14 +40,14 @@ class RestoredRightsTest {
 
       for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
         String backupName = "backup-" + restoreCount;
-        restartNodes(cluster, (data, nodeId) -> copyTree(data, directory.resolve(backupName + "-" + nodeId)));
+        restartOnlyNode(cluster, data -> copyTree(data, directory.resolve(backupName)));
         assertThat(cluster.connectUser("reader").getAdmin().listConsumers("orders")).isEmpty();
         cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
         cluster.admin.getAccess().revokeToken(token.tokenId());
 
-        restartNodes(cluster, (data, nodeId) -> {
-          Files.move(data, directory.resolve(backupName + "-discarded-" + nodeId));
-          Files.move(directory.resolve(backupName + "-" + nodeId), data);
+        restartOnlyNode(cluster, data -> {
+          Files.move(data, directory.resolve(backupName + "-discarded"));
+          Files.move(directory.resolve(backupName), data);
         });
 
         TidemarkClient former = cluster.connectUser("former");
@@ -56,7 +55,7 @@ class RestoredRightsTest {
         assertSuspended(() -> former.getAdmin().trimLog("orders"));
         assertSuspended(former.getAccess()::confirmRights);
         assertSuspended(tokenHolder.getAccess()::confirmRights);
-        restartNodes(cluster, (_, _) -> {});
+        restartOnlyNode(cluster, _ -> {});
         assertSuspended(() -> cluster.connectUser("reader").getAdmin().listConsumers("orders"));
 
         cluster.admin.getAccess().confirmRights();
@@ -67,16 +66,16 @@ class RestoredRightsTest {
 
   @Test
   void suspendsRightsOfCopyFromFormat3() throws Exception {
-    try (var cluster = new SecureCluster(directory, NODE_IDS.size(), Map.of(), FormatVersion.V3)) {
+    try (var cluster = new SecureCluster(directory, 1, Map.of(), FormatVersion.V3)) {
       cluster.admin.getAdmin().createLog("orders");
       cluster.admin.getAccess().addGrant(REVOKED_GRANT);
-      restartNodes(cluster, (data, nodeId) -> copyTree(data, directory.resolve("backup-" + nodeId)));
+      restartOnlyNode(cluster, data -> copyTree(data, directory.resolve("backup")));
       cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
       cluster.setMaxFormatVersion(FormatVersion.CURRENT);
 
-      restartNodes(cluster, (data, nodeId) -> {
-        Files.move(data, directory.resolve("discarded-" + nodeId));
-        Files.move(directory.resolve("backup-" + nodeId), data);
+      restartOnlyNode(cluster, data -> {
+        Files.move(data, directory.resolve("discarded"));
+        Files.move(directory.resolve("backup"), data);
       });
 
       TidemarkClient former = cluster.connectUser("former");
@@ -88,7 +87,7 @@ class RestoredRightsTest {
 
   @Test
   void honorsNoRestoredRightWhileTheMetadataLogIsUnavailable() throws Exception {
-    try (var cluster = new SecureCluster(directory, NODE_IDS.size(), Map.of())) {
+    try (var cluster = new SecureCluster(directory, 3, Map.of())) {
       cluster.admin.getAccess().addGrant(REVOKED_GRANT);
       Path data = cluster.getConfig(1).dataDirectory();
       SecureCluster.waitUntil("the stored rights", () -> Files.exists(data.resolve("access")));
@@ -117,15 +116,14 @@ class RestoredRightsTest {
   }
 
   private interface DirectoryChange {
-    void apply(Path dataDirectory, int nodeId) throws IOException;
+    void apply(Path dataDirectory) throws IOException;
   }
 
-  private static void restartNodes(SecureCluster cluster, DirectoryChange change) throws IOException {
-    NODE_IDS.forEach(cluster::stopNode);
-    for (int nodeId : NODE_IDS) {
-      change.apply(cluster.getConfig(nodeId).dataDirectory(), nodeId);
-      cluster.startNode(nodeId);
-    }
+  /** With several nodes, a log would wait for trust if one of its voters had flushed nothing since the copy. */
+  private static void restartOnlyNode(SecureCluster cluster, DirectoryChange change) throws IOException {
+    cluster.stopNode(1);
+    change.apply(cluster.getConfig(1).dataDirectory());
+    cluster.startNode(1);
   }
 
   private static void copyTree(Path source, Path target) throws IOException {
