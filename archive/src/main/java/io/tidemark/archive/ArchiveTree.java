@@ -87,22 +87,14 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
 
   /**
    * Fails if the store is another one, or an older copy: it must hold the last root, or without roots its marker. A
-   * root that is damaged, or missing although the newest manifest of {@code keys} covers it, must not stop uploads.
+   * damaged root shows the right store. A missing one proves nothing, even beside a manifest that names it.
    */
-  public CompletableFuture<?> checkStore(ArchiveKeys keys) {
+  public CompletableFuture<?> checkStore() {
     if (!roots.isEmpty()) {
       return SliceCache.loadSlice(store, roots.getLast().slice()).<Void>thenApply(_ -> null)
-          .exceptionallyCompose(error -> {
-            if (!ArchiveException.hasKind(error, ArchiveException.Kind.MISSING)) {
-              return ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED)
-                  ? CompletableFuture.completedFuture(null)
-                  : CompletableFuture.failedFuture(error);
-            }
-            return Manifest.readNewest(store, keys).thenCompose(newest -> newest
-                .filter(found -> found.getRange().lastIndex() >= roots.getLast().range().lastIndex()).isPresent()
-                    ? CompletableFuture.completedFuture(null)
-                    : CompletableFuture.failedFuture(error));
-          });
+          .exceptionallyCompose(error -> ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED)
+              ? CompletableFuture.completedFuture(null)
+              : CompletableFuture.failedFuture(error));
     }
     return store instanceof IdentifiedStore identified
         ? identified.checkMarker()

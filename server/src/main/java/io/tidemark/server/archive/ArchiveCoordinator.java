@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.IndexExtension;
@@ -360,9 +361,11 @@ final class ArchiveCoordinator {
         index.listAddedRoots(), snapshotIds, nextPageIndex, closes);
     committing = true;
     archive.runOnTree(
-        tree -> (commitFailureCount == 0 ? CompletableFuture.completedFuture(null) : tree.checkStore(keys))
+        tree -> (commitFailureCount == 0 ? CompletableFuture.completedFuture(null) : tree.checkStore())
             .thenCompose(_ -> index.putNodes(tree.store()))
             .thenCompose(_ -> manifest.putManifest(tree.store(), manifestName))
+            // The store may have been replaced by an older copy since the upload was verified.
+            .thenCompose(_ -> new ArchiveTree(tree.store(), tree.cache(), objects).checkStore())
             .thenCompose(_ -> manifest.isNewest(tree.store(), manifestName)),
         isNewest -> {
           if (isNewest) {

@@ -146,7 +146,7 @@ final class InstanceClaim {
       next.run();
       return;
     }
-    runOnTree(tree -> tree.checkStore(keys), _ -> next.run(),
+    runOnTree(ArchiveTree::checkStore, _ -> next.run(),
         failure -> fail(failure.message() + "; the store may be an older copy of the archive"));
   }
 

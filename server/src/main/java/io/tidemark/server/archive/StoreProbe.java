@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.IdentifiedStore;
 import io.tidemark.core.consensus.FollowerStatus;
 import io.tidemark.core.consensus.Leader;
@@ -143,7 +144,7 @@ final class StoreProbe {
           onFirstResponse.accept(response);
           return;
         }
-        archive.runOnTree(tree -> tree.checkStore(archive.getKeys()), _ -> onFirstResponse.accept(response),
+        archive.runOnTree(ArchiveTree::checkStore, _ -> onFirstResponse.accept(response),
             failure -> {
               incompleteStoreIds = markers.storeIds();
               onFirstResponse.accept(failure);

@@ -1,5 +1,6 @@
 package io.tidemark.server.archive;
 
+import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.Futures;
 import io.tidemark.archive.SliceCache;
 import io.tidemark.core.consensus.FollowerStatus;
@@ -100,7 +101,7 @@ final class UploadDispatcher {
       sendRequest(task, attempt, worker);
     } else {
       // Otherwise each retry would add an unreachable object to a replaced store, such as an empty mount point.
-      archive.runOnTree(tree -> tree.checkStore(archive.getKeys()), _ -> sendRequest(task, attempt, worker),
+      archive.runOnTree(ArchiveTree::checkStore, _ -> sendRequest(task, attempt, worker),
           failure -> failAttempt(task, attempt, failure.message()));
     }
   }
@@ -119,7 +120,7 @@ final class UploadDispatcher {
       }
       List<ArchiveRef> objects = response instanceof ArchiveMessage.Uploaded uploaded ? uploaded.objects() : List.of();
       // The end of each object proves that it is complete, and that both nodes use the same store.
-      archive.runOnTree(tree -> CompletableFuture.allOf(tree.checkStore(archive.getKeys()),
+      archive.runOnTree(tree -> CompletableFuture.allOf(tree.checkStore(),
           Futures.runInParallel(objects, object -> SliceCache.loadSlice(tree.store(), object.slice()))), _ -> {
             task.objects = task.objects.or(() -> Optional.of(objects));
             onSuccess.run();

@@ -395,14 +395,13 @@ class ArchiveHistoryTest extends ArchiveScenario {
     new InstanceSelector(createReader(), List.of(live.getFirst().keys().instance())).requireOneSite(live);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void damagedOrMissingLastObjectStopsNoUpload(boolean isMissing) {
+  @Test
+  void damagedLastObjectStopsNoUpload() {
     startWithLog(3);
     appendAndArchive("a", 2);
     String lastKey = listKeys("/entries/").getLast();
 
-    cluster.getObjectStore().getObjects().compute(lastKey, (_, bytes) -> isMissing ? null : new byte[bytes.length]);
+    cluster.getObjectStore().getObjects().compute(lastKey, (_, bytes) -> new byte[bytes.length]);
     appendAndArchive("b", 1);
     rebootAllHosts();
     appendAndArchive("c", 1);

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.cluster;
 
+import java.util.TreeMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -167,6 +168,49 @@ class ArchiveUploadTest extends ArchiveScenario {
         .forEach(keys -> Retirement.retireDamagedInstance(createReader(), keys));
 
     assertThat(readArchive("")).containsExactly("a0", "a1", "b0");
+  }
+
+  @Test
+  void storeThatIsReplacedByAnOlderCopyDuringACommitCountsAsUnavailable() {
+    startWithLog(3);
+    appendAndArchive("a", 1);
+    Map<String, byte[]> objects = cluster.getObjectStore().getObjects();
+    Map<String, byte[]> olderObjects = new TreeMap<>(objects);
+    appendAndArchive("b", 2);
+    Map<String, byte[]> currentObjects = new TreeMap<>();
+    cluster.getObjectStore().setExtraLatency((operation, key) -> {
+      if (operation == SimulatedObjectStore.Operation.PUT && key.contains("/manifests/") && currentObjects.isEmpty()) {
+        currentObjects.putAll(objects);
+        objects.clear();
+        objects.putAll(olderObjects);
+      }
+      return Duration.ZERO;
+    });
+
+    for (String value : List.of("c", "d")) {
+      appendValue(log, value);
+      cluster.runFor(TIMEOUT);
+    }
+    assertThat(findState().orElseThrow().findArchive().orElseThrow().archived().offset()).isEqualTo(3);
+
+    objects.clear();
+    objects.putAll(currentObjects);
+    appendAndArchive("e", 1);
+    assertThat(readArchive("")).containsExactly("a0", "b0", "b1", "c", "d", "e0");
+  }
+
+  /** A known issue: the store then looks like an older copy. */
+  @Test
+  void expectedToFailMissingLastObjectStopsNoUpload() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    cluster.getObjectStore().getObjects().remove(listKeys("/entries/").getLast());
+
+    appendValue(log, "b");
+    cluster.runFor(TIMEOUT);
+
+    long archivedOffset = findState().orElseThrow().findArchive().orElseThrow().archived().offset();
+    assertThatThrownBy(() -> assertThat(archivedOffset).isEqualTo(2)).isInstanceOf(AssertionError.class);
   }
 
   /** A known issue: a restore needs the records below a cut until the cut's entry and snapshot are archived. */
