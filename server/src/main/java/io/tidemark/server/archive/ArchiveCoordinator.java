@@ -1,7 +1,7 @@
 package io.tidemark.server.archive;
 
-import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.ArchiveTree;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.IndexExtension;
 import io.tidemark.archive.Manifest;
