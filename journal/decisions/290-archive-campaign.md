@@ -13,6 +13,9 @@ four bugs: [a restore to the floor](../bugs/archive/restore-at-floor-never-uploa
 and [a swept upload](../bugs/archive/backup-commits-swept-upload.md). It has no
 partitioned logs or old formats, and prepares each restore in one step. `model/pins` interleaves those steps with a sweep.
 
+At `3af0c656`, 999 of seeds 1 to 1,000 pass. Seed 833 restores the disks 6 ms after the backup, before one of three voters
+has written. Only the other two look restored, so the log waits for `log trust-disks`, which the campaign does not run yet.
+
 ## Left open
 
 | Issue | Considered | Why it stays |
