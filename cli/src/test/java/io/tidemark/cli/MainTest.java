@@ -2,12 +2,17 @@ package io.tidemark.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.api.JsonObject;
 import io.tidemark.cli.command.Output;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.DecisionChain;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.storage.marker.FileMarkerStore;
+import io.tidemark.storage.marker.NodeMarker;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -16,6 +21,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +66,33 @@ class MainTest {
     executeCommand("log", "list", "--bootstrap", "localhost:1", "--token-file", file.toString(), "--json");
 
     assertThat(parseOutput().get("message").asString()).contains(file.toString(), expectedMessage);
+  }
+
+  /** A known issue: an only founder with a loopback address needs no {@code --new-cluster}. */
+  @Test
+  void expectedToFailFormatOfLoopbackFounderWithoutMarkerFoundsNoSecondCluster() throws IOException {
+    Path config = Files.writeString(directory.resolve("founder.properties"), """
+        cluster-id=first
+        node-id=1
+        nodes=1@rack-a@127.0.0.1:7400
+        data-directory=data
+        marker-directory=markers
+        """);
+    Path dataDirectory = directory.resolve("data");
+    Path logsDirectory = dataDirectory.resolve("logs");
+    var marker = new NodeMarker("uuid", dataDirectory.toString(), "127.0.0.1:7400",
+        List.of(new NodeInfo(2, "rack-b", Address.parse("127.0.0.1:7410"))), List.of());
+    new FileMarkerStore(Optional.of(directory.resolve("markers")), "first", 1).writePersistentMarker(() -> marker)
+        .join();
+    assertThat(executeCommand("format", "--config", config.toString())).isZero();
+    assertThat(logsDirectory).isEmptyDirectory();
+    Files.move(dataDirectory, directory.resolve("lost-data"));
+    Files.move(directory.resolve("markers"), directory.resolve("lost-markers"));
+
+    assertThat(executeCommand("format", "--config", config.toString())).isZero();
+
+    // Only a node that founds a cluster has a replica of the metadata log before its first start.
+    assertThatThrownBy(() -> assertThat(logsDirectory).isEmptyDirectory()).isInstanceOf(AssertionError.class);
   }
 
   @Test

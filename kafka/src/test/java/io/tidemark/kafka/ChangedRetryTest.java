@@ -6,6 +6,7 @@ import static io.tidemark.kafka.Requests.createProduce;
 import static io.tidemark.kafka.Requests.getPartition;
 import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -136,6 +137,18 @@ class ChangedRetryTest {
     assertThat(sendRecordAt(12_600, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
     assertThat(listLedPartitions(topic)).containsExactly(0, 1, 2);
     assertThat(listEndOffsets(topic)).containsExactly(1L, 0L, 0L);
+  }
+
+  /** A known issue: a retry after a requestTimeout of 400 ms and a backoff of 300 ms is treated as a new send. */
+  @Test
+  void expectedToFailStoresRetryAfterShortRequestTimeoutInOnePartition() {
+    String topic = createTopic("short-timeout");
+    assertThat(sendRecordAt(10_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+
+    sendRecordAt(10_700, topic, 1, 0, "a");
+
+    List<Long> endOffsets = listEndOffsets(topic);
+    assertThatThrownBy(() -> assertThat(endOffsets).containsExactly(1L, 0L, 0L)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static io.tidemark.kafka.Requests.commitOffset;
 import static io.tidemark.kafka.Requests.joinGroup;
 import static io.tidemark.kafka.Requests.sendHeartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -164,6 +165,23 @@ class RewoundMemberTest {
 
     joinWith(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()));
     assertThat(commit(9)).isEqualTo(Errors.NONE);
+  }
+
+  /** A known issue: the refusal of an automatic commit causes a join, after which a retry's backoff can end. */
+  @Test
+  void expectedToFailRefusesKafkajsRetryThatArrivesAfterTheSecondJoin() throws IOException {
+    client = cluster.connectTo(1);
+    joinWith(Requests.createKafkajsJoin(group, log));
+    // The commitOffsets() of offset 9 fails with this connection.
+    reconnect();
+    rewindAndRejoinAsKafkajs();
+    assertThat(commit(1)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    joinWith(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()));
+
+    commit(9);
+
+    long checkpointOffset = cluster.getAdmin().listConsumers(log).getFirst().checkpointOffset();
+    assertThatThrownBy(() -> assertThat(checkpointOffset).isZero()).isInstanceOf(AssertionError.class);
   }
 
   @Test

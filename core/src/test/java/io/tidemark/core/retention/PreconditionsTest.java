@@ -3,6 +3,7 @@ package io.tidemark.core.retention;
 import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.ANY_EPOCH;
 import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.state.HistoryCheck;
@@ -100,13 +101,24 @@ class PreconditionsTest {
     startLog(FormatVersion.V2);
     applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
     applyCommand(new ConsumerCommand.OpenConsumer("audit"));
-    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.CURRENT));
-    var preconditions = new Preconditions(image);
-    preconditions.applyFormatChange(log.state, FormatVersion.V2);
-    image = preconditions.createImage();
+    raiseFormat(FormatVersion.CURRENT);
 
     assertFenced(moveCheckpoint(100, 0));
     assertThat(moveCheckpoint(100, getReadEpoch())).isEqualTo(Response.DONE);
+  }
+
+  /** A known issue: only a change from format 2 directly to format 4 protects such a consumer. */
+  @Test
+  void expectedToFailRefusesOutdatedCheckpointAfterRewindInFormat2AndUpgradeThroughFormat3() {
+    startLog(FormatVersion.V2);
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
+    applyCommand(new ConsumerCommand.OpenConsumer("audit"));
+    raiseFormat(FormatVersion.V3);
+    raiseFormat(FormatVersion.CURRENT);
+
+    Response response = moveCheckpoint(100, 0);
+
+    assertThatThrownBy(() -> assertThat(response).isNotEqualTo(Response.DONE)).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -154,10 +166,7 @@ class PreconditionsTest {
   void registrationOfForgottenNameSuspendsKafkaCommits(int forgettingFormat) {
     startLog(forgettingFormat);
     forgetAudit();
-    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V4));
-    var preconditions = new Preconditions(image);
-    preconditions.applyFormatChange(log.state, forgettingFormat);
-    image = preconditions.createImage();
+    raiseFormat(FormatVersion.V4);
     applyCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     applyCommand(new ConsumerCommand.RegisterConsumer("unused", 0, false, "", ""));
 
@@ -179,6 +188,14 @@ class PreconditionsTest {
     log.applyLeaderCommand(log.state.createFormatCommand(formatVersion));
     log.appendUnplanned(100);
     applyCommand(new ConsumerCommand.RegisterConsumer("audit", 50, false, "", ""));
+  }
+
+  private void raiseFormat(int formatVersion) {
+    int previousFormat = log.state.getFormatVersion();
+    log.applyLeaderCommand(log.state.createFormatCommand(formatVersion));
+    var preconditions = new Preconditions(image);
+    preconditions.applyFormatChange(log.state, previousFormat);
+    image = preconditions.createImage();
   }
 
   private boolean isRefusedByLeader(Command command, Optional<Precondition> precondition) {

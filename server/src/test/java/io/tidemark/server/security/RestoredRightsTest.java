@@ -64,6 +64,27 @@ class RestoredRightsTest {
     }
   }
 
+  /** A known issue: no file outside the copy of the host records the revocation. */
+  @Test
+  void expectedToFailHonorsNoRevokedRightAfterRestoreWithMarkers() throws Exception {
+    Path host = Files.createDirectory(directory.resolve("host"));
+    try (var cluster = new SecureCluster(host, 1, Map.of("marker-directory", host.resolve("markers").toString()))) {
+      cluster.admin.getAccess().addGrant(REVOKED_GRANT);
+      restartOnlyNode(cluster, _ -> copyTree(host, directory.resolve("backup")));
+      cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
+      assertThat(isDenied(cluster, ErrorCode.ACCESS_DENIED)).isTrue();
+
+      restartOnlyNode(cluster, _ -> {
+        Files.move(host, directory.resolve("discarded"));
+        Files.move(directory.resolve("backup"), host);
+      });
+
+      // This call throws ACCESS_DENIED once the bug is fixed.
+      cluster.connectUser("former").getAccess().addGrant(new Grant("reader", Right.READ, "orders"));
+      assertThat(isDenied(cluster, ErrorCode.ACCESS_DENIED)).isFalse();
+    }
+  }
+
   @Test
   void suspendsRightsOfCopyFromFormat3() throws Exception {
     try (var cluster = new SecureCluster(directory, 1, Map.of(), FormatVersion.V3)) {

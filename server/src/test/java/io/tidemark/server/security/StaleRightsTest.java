@@ -31,6 +31,7 @@ import io.tidemark.protocol.model.MoveInfo;
 import io.tidemark.protocol.model.MoveReason;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.protocol.model.Right;
+import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.runtime.ResourceLimits;
@@ -64,6 +65,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One node's checks while its copy of the rights lags the metadata log, which the test plays. */
 class StaleRightsTest implements MetadataPort, Connection {
@@ -74,6 +76,8 @@ class StaleRightsTest implements MetadataPort, Connection {
   private static final Message TRIM = new LogRequest.Control(7, 1, "", new PolicyCommand.Trim(1));
 
   private final List<AccessRecord> committedRecords = new ArrayList<>();
+  private final List<String> declarerNames = new ArrayList<>(List.of("blue"));
+  private final List<SnapshotInfo> snapshots = new ArrayList<>();
   private @TempDir Path directory;
   private NodeConfig config;
   private Network network;
@@ -240,6 +244,31 @@ class StaleRightsTest implements MetadataPort, Connection {
     assertThat(((Failure) declareKind("ledger")).isUnconfirmed()).isTrue();
   }
 
+  /** A known issue: before format 4, the snapshot of an admin is not marked as {@code unrestricted}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expectedToFailRefusesKindThatFormerAdminPublishedBeforeFormat4(boolean hasOwnConsumer) {
+    commitChange(new AccessChange.AddGrant(new Grant("former", Right.SNAPSHOT, "orders")));
+    if (hasOwnConsumer) {
+      commitPublisherGrants("blue");
+      commitChange(new AccessChange.AddGrant(new Grant("former", Right.CHECKPOINT, "orders", "audit")));
+      declarerNames.add("audit");
+    }
+    readCommittedRecords(BARRIER_TIMEOUT);
+    Message publication = new LogRequest.Control(7, 1, "", new SnapshotCommand.BeginSnapshot(0, "ledger", 1));
+    if (hasOwnConsumer) {
+      addSnapshot("blue", false);
+    }
+    addSnapshot("former", true);
+    assertFailure(sendRequest(Identity.ofUser("former"), publication), ErrorCode.ACCESS_DENIED);
+    snapshots.removeLast();
+    addSnapshot("former", false);
+
+    Message response = sendRequest(Identity.ofUser("former"), publication);
+
+    assertThatThrownBy(() -> assertThat(response).isInstanceOf(Failure.class)).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void listsOnlyMovesOfVisibleLogs() {
     commitChange(new AccessChange.AddGrant(new Grant("viewer", Right.READ, "orders")));
@@ -273,6 +302,11 @@ class StaleRightsTest implements MetadataPort, Connection {
   private void commitPublisherGrants(String user) {
     commitChange(new AccessChange.AddGrant(new Grant(user, Right.CHECKPOINT, "orders", user)));
     commitChange(new AccessChange.AddGrant(new Grant(user, Right.SNAPSHOT, "orders")));
+  }
+
+  private void addSnapshot(String user, boolean isUnrestricted) {
+    snapshots.add(new SnapshotInfo(snapshots.size() + 1, SnapshotInfo.Form.STORED, "ledger", 0, 1, "", "", 0, user,
+        isUnrestricted));
   }
 
   private Message declareKind(String kind) {
@@ -394,9 +428,11 @@ class StaleRightsTest implements MetadataPort, Connection {
 
   @Override
   public CompletableFuture<Response> queryReplica(long logId, Query query) {
-    var declarer = new ConsumerInfo("blue", ConsumerInfo.State.REGISTERED, 0, 1, false, "ledger", "", 0, 0, 0, 0);
+    List<ConsumerInfo> declarers = declarerNames.stream()
+        .map(name -> new ConsumerInfo(name, ConsumerInfo.State.REGISTERED, 0, 1, false, "ledger", "", 0, 0, 0, 0))
+        .toList();
     return CompletableFuture.completedFuture(query instanceof Query.ListConsumers
-        ? new ConsumerResponse.ConsumerList(List.of(declarer))
-        : new SnapshotResponse.SnapshotList(List.of()));
+        ? new ConsumerResponse.ConsumerList(declarers)
+        : new SnapshotResponse.SnapshotList(List.copyOf(snapshots)));
   }
 }

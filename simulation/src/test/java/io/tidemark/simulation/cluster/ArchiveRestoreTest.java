@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.Manifest;
 import io.tidemark.archive.RestorePoint;
+import io.tidemark.archive.Retirement;
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.ConsumerCommand;
@@ -17,6 +21,7 @@ import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import io.tidemark.storage.io.FileOperations;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -329,6 +334,80 @@ class ArchiveRestoreTest extends ArchiveScenario {
     listKeys("/snapshots/").forEach(cluster.getObjectStore().getObjects()::remove);
 
     assertThatThrownBy(() -> prepareRestore(3)).hasMessageContainingAll("offset 3", "no snapshot", "floor 1");
+  }
+
+  /** A known issue: a backlog is committed in steps, and the first contains the cut but neither snapshot. */
+  @Test
+  void expectedToFailRestoredFloorHasSnapshotAlthoughItWasReplacedBeforeItsUpload() {
+    startWithLog(1);
+    commitCommand(log,
+        new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "required", "snapshots-per-kind", "1")));
+    appendAndArchive("a", 2);
+    cluster.getObjectStore().refuseRequests((_, key) -> key.contains("/snapshots/"));
+    awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[1000]));
+    trimAndSweep(1);
+    // Each record fills a segment, and one commit covers at most 16 segments.
+    for (int index = 0; index < 20; index++) {
+      appendValue(log, "b".repeat(20_000));
+    }
+    awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[2000]));
+    cluster.runFor(TIMEOUT);
+    cluster.getNode(1).kill();
+
+    ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
+
+    assertThat(createReader().selectManifest(LOG_NAME, "").floorOffset()).isOne();
+    assertThat(listKeys("/snapshots/")).isEmpty();
+    assertThatThrownBy(() -> assertThat(restore.lostSnapshots()).isEmpty()).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: the backup verifies its objects before the successor's pending deletions take effect. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expectedToFailDuringSweepBackupOfRetiredInstanceRefersToNoDeletedObject(boolean isSweepRunning) {
+    startWithLog(1);
+    appendAndArchive("a", 2);
+    ArchiveKeys retiredKeys = createReader().selectManifest(LOG_NAME, "").keys();
+    cluster.getNode(1).kill();
+    SimulatedNode successor = cluster.startCopyAtOtherAddress(1);
+    cluster.runFor(Duration.ofSeconds(5));
+    rebootAllHosts();
+    appendAndArchive("b", 6);
+    cluster.getNode(1).kill();
+    Retirement.retireInstance(createReader(), createReader().selectManifest(LOG_NAME, retiredKeys.instance()));
+    ArchiveKeys successorKeys = createReader().selectManifest(LOG_NAME, "").keys();
+    cluster.getObjectStore().setExtraLatency((operation, key) -> isSweepRunning
+        && operation == SimulatedObjectStore.Operation.DELETE && key.startsWith(retiredKeys.getEntryDirectory())
+            ? TIMEOUT
+            : Duration.ZERO);
+    // The successor's floor gets a higher entry index than the retired instance's end, but a lower offset.
+    SimulatedClient client = cluster.createClientOfCopy(successor);
+    Response.LogLocation copy = awaitResult(client.getAsyncClient().resolveLog(LOG_NAME, TIMEOUT));
+    for (int count = 10; count < 60; count++) {
+      awaitResult(client.commitCommand(copy,
+          new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", Integer.toString(count)))));
+    }
+    AsyncSession session = awaitResult(client.getAsyncClient().openSession(copy, "", TIMEOUT));
+    for (int count = 0; count < 3; count++) {
+      awaitResult(session.append(null, new byte[20_000]));
+    }
+    cluster.runFor(Duration.ofSeconds(2));
+    awaitResult(client.commitCommand(copy, new PolicyCommand.Trim(4)));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    rebootAllHosts();
+    appendAndArchive("c", 1);
+    cluster.getObjectStore().setExtraLatency((_, _) -> Duration.ZERO);
+    cluster.runFor(TIMEOUT);
+
+    String instance = createReader().listManifests(LOG_NAME).stream().map(Manifest::keys)
+        .filter(keys -> !keys.equals(successorKeys)).findFirst().orElseThrow().instance();
+    if (isSweepRunning) {
+      assertThatThrownBy(() -> readArchive(instance)).isInstanceOfSatisfying(ArchiveException.class,
+          exception -> assertThat(ArchiveException.hasKind(exception, ArchiveException.Kind.MISSING)).isTrue());
+    } else {
+      assertThat(readArchive(instance)).endsWith("c0");
+    }
   }
 
   /** Replaces the log by a restored one, whose replicas cannot read their restore point. */
