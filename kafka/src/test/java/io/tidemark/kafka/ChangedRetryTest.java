@@ -169,9 +169,18 @@ class ChangedRetryTest {
   @Test
   void refusesARetryWhoseFirstBatchHasALaterEventTime() {
     String topic = createTopic("dated");
-    assertThat(sendRecordPair(topic, 1, 2)).isEqualTo(Errors.NONE);
+    assertThat(sendRecordPair(topic, 1, 10, 2, 11)).isEqualTo(Errors.NONE);
 
-    assertThat(sendRecordPair(topic, 2, 0)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(sendRecordPair(topic, 2, 10, 0, 11)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(listEndOffsets(topic)).containsExactly(0L, 1L, 1L);
+  }
+
+  @Test
+  void refusesARetryWithOneEventTimeThatIsAheadOfTheFirstAttempt() {
+    String topic = createTopic("ahead");
+    assertThat(sendRecordPair(topic, 1, 10_000, 2, 10_200)).isEqualTo(Errors.NONE);
+
+    assertThat(sendRecordPair(topic, 2, 13_000, 0, 10_200)).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(listEndOffsets(topic)).containsExactly(0L, 1L, 1L);
   }
 
@@ -306,12 +315,14 @@ class ChangedRetryTest {
   }
 
   /** Sends two records with event times, in the order of their partitions. */
-  private Errors sendRecordPair(String topic, int firstIndex, int secondIndex) {
-    ProduceRequestData request = createRequest(topic, firstIndex, Requests.createBatchAt(10, producerId, 0, 0, "a"));
+  private Errors sendRecordPair(String topic, int firstIndex, long firstTimestamp, int secondIndex,
+      long secondTimestamp) {
+    ProduceRequestData request =
+        createRequest(topic, firstIndex, Requests.createBatchAt(firstTimestamp, producerId, 0, 0, "a"));
     var topicData = request.topicData().iterator().next();
     var first = topicData.partitionData().getFirst();
     var second = new ProduceRequestData.PartitionProduceData().setIndex(secondIndex)
-        .setRecords(Requests.createBatchAt(11, producerId, 0, 0, "b"));
+        .setRecords(Requests.createBatchAt(secondTimestamp, producerId, 0, 0, "b"));
     topicData.setPartitionData(secondIndex < firstIndex ? List.of(second, first) : List.of(first, second));
     return Errors.forCode(getPartition(client.<ProduceResponseData>call(request)).errorCode());
   }

@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.Response;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -100,10 +101,14 @@ final class RedistributionGuard {
     if (lastBatches.isEmpty() || batches.isEmpty() || sumHashes(batches) != sumHashes(lastBatches)) {
       return true;
     }
-    long intervalMillis = findMinTimestamp(batches) - findMinTimestamp(lastBatches);
+    long minTimestamp = summarizeTimestamps(batches).getMin();
+    LongSummaryStatistics lastTimestamps = summarizeTimestamps(lastBatches);
+    // A retry repeats the lowest timestamp that the application has set, so it is never wholly later if it has one.
+    boolean isSlightlyLater =
+        minTimestamp > lastTimestamps.getMax() && minTimestamp - lastTimestamps.getMin() < MIN_RETRY_INTERVAL_MILLIS;
     Set<Partition<Integer>> nextSequences =
         lastBatches.stream().map(batch -> batch.withValue(batch.value().getNextSequence())).collect(Collectors.toSet());
-    return !hasOverlap && !hadOverlap && intervalMillis > 0 && intervalMillis < MIN_RETRY_INTERVAL_MILLIS
+    return !hasOverlap && !hadOverlap && isSlightlyLater
         || batches.stream().anyMatch(batch -> nextSequences.contains(batch.withValue(batch.value().sequence())));
   }
 
@@ -122,9 +127,8 @@ final class RedistributionGuard {
     }, caller.getChannel());
   }
 
-  /** Unlike the timestamp of any one batch, it does not depend on the assignment. */
-  private static long findMinTimestamp(List<Partition<BatchSummary>> batches) {
-    return batches.stream().mapToLong(batch -> batch.value().timestamp()).min().orElseThrow();
+  private static LongSummaryStatistics summarizeTimestamps(List<Partition<BatchSummary>> batches) {
+    return batches.stream().mapToLong(batch -> batch.value().timestamp()).summaryStatistics();
   }
 
   private static long sumHashes(List<Partition<BatchSummary>> batches) {
