@@ -10,6 +10,7 @@ rewind that it cannot vouch for. Those partitions are changed first, so that a r
 
 **Failed attempt.** The refusals alone. A second test showed that an opening in a later partition then outdates no token.
 
-**Cost.** The token of a whole log needs every partition's majority, and release 0.3.0 cannot parse it. After an interrupted removal it counts as one of partition 0.
+**Cost.** The token of a whole log needs every partition's majority, and release 0.3.0 cannot parse it. One digest cannot verify a part of the partitions, which a third test showed: after an
+interrupted removal the token counts as one of partition 0, and an interrupted registration needs a new one. Both are open.
 
 **Test.** The tests of removals and registrations with tokens in `PartitionedClientTest`.

@@ -143,8 +143,8 @@ final class PartitionCommands {
   }
 
   /**
-   * A position token vouches for the evictions in later partitions if it names them, or one in partition 0. Those are
-   * changed first, so that the token stays valid for a repetition.
+   * A position token vouches for the evictions in later partitions if it names them. One of partition 0 alone must
+   * name an eviction there, and stays valid for a repetition because the others are changed first.
    */
   private void registerEvicted(ConsumerCommand.RegisterConsumer registration, Queue<Response.LogLocation> changed) {
     PositionToken token = findCheckedToken().orElse(null);
@@ -154,7 +154,8 @@ final class PartitionCommands {
     List<PartitionStart> starts = findLaterStarts(registration.name());
     List<PartitionStart> evicted = starts.stream().filter(found -> isEvicted(found.start())).toList();
     if (!evicted.isEmpty() && findFirstStart(registration.name(), token)
-        .filter(start -> isEvicted(start) || namesStarts(token, starts)).isEmpty()) {
+        .filter(start -> token.findLaterPartitions().isPresent() ? namesStarts(token, starts) : isEvicted(start))
+        .isEmpty()) {
       throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(registration.name())
           + " is evicted in partition " + Names.quote(evicted.get(0).partition().name()) + ", and the request names no "
           + "epoch of that eviction; check its state, and give the position token that is issued for it now");

@@ -252,6 +252,43 @@ class PartitionedClientTest {
   }
 
   @Test
+  void registrationSparesAnEvictionThatFollowedThatOfPartitionZeroAndTheToken() {
+    TidemarkAdmin conditional = createConditionalAdmin("overtaken", List.of(0));
+    cluster.admin.evictConsumer("overtaken:1", "billing", "test");
+
+    assertThatThrownBy(() -> conditional.registerConsumer("overtaken", ConsumerRegistration.fromEnd("billing")))
+        .hasMessageContaining("is evicted");
+  }
+
+  /** A known issue: one digest cannot verify a part of the partitions. */
+  @Test
+  void expectedToFailInterruptedRegistrationCompletesWithItsToken() {
+    TidemarkAdmin conditional = createConditionalAdmin("resumed", List.of(1, 2));
+    cluster.admin.registerConsumer("resumed:2", ConsumerRegistration.fromEnd("billing"));
+
+    assertThatThrownBy(() -> conditional.registerConsumer("resumed", ConsumerRegistration.fromEnd("billing")))
+        .hasMessageContaining("is evicted");
+  }
+
+  /** A known issue, with the same cause. */
+  @Test
+  void expectedToFailRepeatedRemovalSparesALaterOpening() {
+    TidemarkAdmin conditional = createConditionalAdmin("repeated", List.of());
+    cluster.admin.unregisterConsumer("repeated:2", "billing");
+    cluster.client.openConsumer("repeated:1", "billing").close();
+
+    assertThatCode(() -> conditional.unregisterConsumer("repeated", "billing")).doesNotThrowAnyException();
+  }
+
+  /** Creates a log of three partitions with the consumer {@code billing}, and takes the token of the whole log. */
+  private TidemarkAdmin createConditionalAdmin(String name, List<Integer> evictedPartitions) {
+    cluster.admin.createPartitionedLog(name, 3, SETTINGS);
+    cluster.admin.registerConsumer(name, ConsumerRegistration.fromFloor("billing"));
+    evictedPartitions.forEach(index -> cluster.admin.evictConsumer(name + ":" + index, "billing", "test"));
+    return cluster.client.getAdmin(cluster.admin.getPositionToken(name, "billing"));
+  }
+
+  @Test
   void readNamesThePartitionOfAMisplacedToken() {
     cluster.admin.createPartitionedLog("misplaced", 2, SETTINGS);
     ReadOptions options = ReadOptions.fromFloor().positionToken(cluster.admin.getPositionToken("misplaced"));
