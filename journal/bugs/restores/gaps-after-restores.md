@@ -8,4 +8,4 @@
 | After such a restore, a state checkpoint and a restart, a stale Kafka fetch is served | `KafkaReads.unrecordedSuspension` is in no checkpoint | The same |
 | `log delete` removes an unlisted partition with a consumer | `UnlistedPartitions.requireDiscarded` asks only the nodes of the restored catalog, and counts by the voters of a listed partition | Use the voters that the answers name, and count the unknown ones |
 
-**Test.** `fault-tests/known-issues/deletion-overlooks-late-joined-voter.py` shows the third.
+**Test.** `KafkaReadsTest` shows the second, and `fault-tests/known-issues/deletion-overlooks-late-joined-voter.py` shows the third.

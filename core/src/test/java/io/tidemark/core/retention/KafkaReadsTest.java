@@ -41,6 +41,18 @@ class KafkaReadsTest {
     assertThat(findSuspension(log.state)).isEmpty();
   }
 
+  /** A known issue: a state checkpoint of format 3 has no field for it. */
+  @Test
+  void expectedToFailKeepsTheSuspensionOfFormat3InAStateCheckpoint() {
+    raiseFormat(FormatVersion.V3);
+    applyRestore(10, 1);
+
+    RetentionState decoded = RetentionState.decode(log.state.getData().descriptor, log.state.captureState().get());
+
+    assertThat(findSuspension(log.state)).isPresent();
+    assertThat(findSuspension(decoded)).isEmpty();
+  }
+
   @Test
   void forgetsARestoreLongBeforeTheUpgrade() {
     KafkaReads reads = new KafkaReads(Optional.empty());
