@@ -1,69 +1,75 @@
 # Open work
 
-What is unfinished, unexplained or next, as of `511cfd45`. Disk format 4 is the only new version of release 0.4.0, and is not released yet. The Maven version is still 0.3.0.
-[Known issues](../docs/known-issues.md) lists the open bugs. **Most of its rows still have no test that is expected to fail.**
+What is unfinished, unexplained or next, as of `c492e6f9`. Disk format 4 is the only new version of release 0.4.0, and is not released yet. The Maven version is still 0.3.0.
+[Known issues](../docs/known-issues.md) lists the open bugs. Of its 76 rows, 28 have no test: 4 of the 21 losses and wrong answers, and 12 of the 17 on load.
 
 ## First: losses and wrong answers with a fix left to try
 
 | Bug | Next |
 | --- | --- |
-| kafkajs stores a record without a key twice after a stall of over 10 s; its `commitOffsets()` undoes a rewind | The broker [holds a doubtful batch](bugs/kafka/kafkajs-redistributes-retry.md) for 10 s only. That check also makes a repeated value stall, a regression that was kept |
-| Two members process one partition after rare changes of the coordinator | Store the membership, instead of [rebuilding it](bugs/kafka/coordinator-change-assigns-partition-twice.md) |
-| `acks=0` records are reordered after a stalled link | Fence the forwarded requests of a closed connection at the leader |
-| A deleted log's unlisted partition returns | Record the deletion for all ids. For partition 0 this is a regression of [the fix that permits the deletion](bugs/restores/discarded-first-partition-holds-name.md) |
-| A disk restore of the catalog revives rights; a former admin keeps a snapshot kind | Not attempted beyond a manual step |
-| A removed archive's end mark is lost; a raised floor lacks a snapshot | Replicate the pending mark; refuse, or keep the snapshot |
-| An only founder's `format`, outdated requests below format 3, tokens after a wrong clock, the restored offset's window, compressed batches of 0.1.0, lookups after a clock was ahead | Not attempted |
+| After a restore of format 3, a restart before the raise ends the suspension of rights and of Kafka reads. `access confirm` is refused until the raise | [Store the restore on the node](bugs/restores/gaps-after-restores.md) |
+| `log delete` removes an unlisted partition whose absent voter joined after the backup | The same entry |
+| A token of a whole log cannot verify a part of its partitions, and one of partition 0 notices no opening elsewhere | Commit the change once in partition 0, and let the servers finish it ([entry](bugs/consumers/token-of-first-partition-covers-others.md)) |
+| Dead letters with another client id are lost if their queue exists | Hold the sink's checkpoint after a refusal |
+| Kafka Streams can store a retry twice; kafkajs can with a timeout below 0.8 s, and undo a rewind with mixed commits | Each is the rest of a fix; no further attempt was made |
+| A member that loses its connection in a batch overlaps with its successor; `acks=0` is reordered across brokers | Wait for its poll interval; fence by client, not by connection |
+| A restore to the end can lack the floor's snapshot; a retired instance's backup races a sweep | Let a cut wait for the upload of its snapshot; pin before the first read |
+| A lookup by time skips cut records behind a future timestamp | Keep more than one timestamp of the cut records |
+
+The other rows of that table concern releases before 0.4.0, or restores that look like a power loss.
 
 ## Promises that gained a condition
 
-Each should be restored or confirmed as a limit.
+Each should be restored or confirmed as a limit. [Review 303](reviews/303-changed-tests.md) has the details.
 
-- Above a third of the heap, a log forgets answers and anonymous sessions before their stated numbers. With half of direct memory in waiting frames, connections are closed.
-- A restore to a time before a cut evicts protected consumers.
-- Only kafka-clients and librdkafka 2.14 or later read from their rack. Running librdkafka members need `consumer resume` after a rewind.
+- Kafka Streams is exempt from the single storage of a retry, and a Kafka lookup ignores a cut record whose timestamp is over an hour later.
+- An archive forks once half of the voters lose their markers, instead of all. That is the price of telling a rehearsal on a former host from its original.
+- A node that is short of heap refuses sessions, which takes `session expire` to end, and forgets Kafka producers early.
+- Only kafka-clients and librdkafka 2.14 or later read from their rack ([decision 282](decisions/282-limits-of-kafka-consumers.md)). aiokafka on an idle log needs `consumer resume` after a rewind.
+- A log that had 1,024 unregistered names before format 4 [suspends every new `assign` reader](bugs/kafka/upgrade-suspends-every-new-consumer.md).
+- The checkpoint of an instance that has joined returns although a full log has refused it.
 - Without the metadata log's majority, only `admin-users` can administer a log.
 - The manual's contradictions on clocks, hash collisions, three HTTP settings, `cleanup.policy=compact` and recreated logs were settled by naming the exception.
 
 ## Not done
 
-- **Tests that may hide a bug.** `LimitedBandwidthTest`, `PausedHostRoutingTest`, `ProxyRecoveryTest`, `StripedReadTest`, `SharedReadTest` and `RackRelayTest` pass only with their seeds.
-  `PausedReadersTest` passes without its fix. `restoreBackups` erases the markers. The recorder's change in review 206, the exception in `EvictionsAreJustified`, and the
-  `incomplete` runs of `many-logs` are unexplained.
-- **Possible flakes.** `ArchiveFaultsIT` and `ProcessFaultsIT` fail with no cut if their shards are [never opened](bugs/consumers/shard-held-twice.md). `KafkaFaultsSuite` failed once at a
-  load of 170, when kafkajs resumed at its old position after a rejoin. `ConsumerContractTest.reportsAnEvictionAndKeepsIt` has a possible race. Few new tests on real processes were repeated five times.
-- **Fixes without a test in the repository:** the Kafka broker behind one cut link, aiokafka after an outage, the eviction by a restore on later partitions, the memory permits of filters, and
-  the recovery of an oversized batch and checkpoint that 0.3.0 stored. Several of the later tests of the archive and of Kafka were not run without their fixes.
-- **Fixes that no independent test has seen:** the last three changes to shard leases, the smaller reads of waiting connections, and the latest gaps closed in forks and recovery. The
-  suspension of Kafka reads, dead letters, cut-off admins and the bounds on the heap were only read.
-- **Coverage.** The Spin model and the campaigns have no forks or restores of an archive. The consumer contract covers Java on disks, not the command line, HTTP, archives or proxies. Default nodes were not run at every stated limit.
-- **Recovery.** The rows found by reasoning are neither reproduced nor refuted. Nobody has checked that late proxies recover after an overload, or repeated the run in which a late budget gave `DISK_FULL`.
-  A proxy's bounds still exceed its direct memory. A reader of many partitions [still bursts](../fault-tests/known-issues/partitioned-read-bursts-past-quota.py) past its quota in most runs.
-- **Runs on the final code:** the soak, 10,000 seeds, all mutants, the promise checks, the upgrade from 0.2.0, the Kafka ecosystem, and the time of `mvn verify` on two cores. Nine suites were tagged `long` since it took 11 min 45 s.
-  The external promise check needs `consumer resume`, `log resume-kafka` and an exact `--instance`.
-- `docs/performance.md` lacks entries [207](measurements/207-full-job-for-ten-minutes.md), [248](measurements/248-last-rows.md) and [281](measurements/281-cost-of-format-4.md).
-- The client recognizes a wait for the archive and an unlisted partition by the text of a message.
+- **Tests that became weaker** (review 303). `FairOverloadTest` got a capacity that was chosen after three others failed, so its threshold is untested. Two cases of `RestoredRightsTest` went from three nodes to one
+  after a failure in five runs, so the suspension on followers is untested.
+- **Tests that may hide a bug.** Five classes on limited links still pass only with some seeds; [review 299](reviews/299-seeds-of-the-link-tests.md) found no wrong answer in 100. `SharedReadTest` failed when a message grew by
+  8 bytes. `PausedReadersTest` passes without its fix. Seed 833 of the archive campaign waits for `trust-disks`, which the campaign never runs.
+- **Possible flakes.** `RecordingClientIT` has single calls with a timeout of 2 s. `ArchiveFaultsIT` and `ProcessFaultsIT` fail with no cut if their shards are [never opened](bugs/consumers/shard-held-twice.md).
+  Few new tests on real processes were repeated five times. `ConsumerContractTest` takes about five minutes.
+- **Fixes that no independent test has seen:** the archive's changes after `b529bbaf` (the floor of a fork, end marks in batches, the check of the last root), the last rule for kafkajs's timestamps, the check of a
+  registration's digest, the converted batches of 0.1.0, and reads of deleted records through a proxy or Kafka.
+- **Rows without any attempt:** the producers' rows of "Kafka clients", three rows of "Restores", a smaller heap, [evictions on disks with room](bugs/retention/evictions-on-disks-with-room.md), and readers beyond a proxy's cache,
+  which can stay behind for as long as the load lasts.
+- **Coverage.** `fault-tests/run-oversized-upgrade` is not in CI. [Entry 286](measurements/286-default-nodes-at-their-limits.md) lists the limits at which no node ran. Nobody has shown that a proxy's shares of memory fit at once,
+  repeated the run in which a late budget gave `DISK_FULL`, run `many-logs` at its full rate, or the full job with TLS and faults. NFS, directory buckets and lifecycle rules are only documented.
+- **Runs on the final code:** the soak, 10,000 seeds, all mutants, every mode of the promise check, the upgrade from 0.2.0, the Kafka ecosystem, and the time of `mvn verify` on two cores, which has gained tests.
+- `docs/performance.md` lacks entries [248](measurements/248-last-rows.md), [281](measurements/281-cost-of-format-4.md) and [304](measurements/304-where-the-time-goes.md), and its `many-logs` row predates the fix of that benchmark.
 
-Given up, with a proof or an attempt: [commands behind a retained record](bugs/cluster/plain-use-stops-log.md) cannot be cut, and a full log on full disks refuses a first snapshot above its quota (entry 234).
+Given up, with a proof or an attempt: [commands behind a retained record](bugs/cluster/plain-use-stops-log.md) cannot be cut, a full log on full disks refuses a first snapshot above its quota (entry 234), and
+accepting a store without its newest object lost records, and was undone.
 
 ## Leads of independent tests, not run
 
-- `RepairService` serves repairs without checking whether its own history was discarded. A stale `shared-epochs` file could revive truncated records. A damaged header of the open shared segment may cut all its logs.
-- `DecisionLog.recent`, Kafka commit metadata and copied consumer declarations may be unbounded. Repeated `session delete` may exceed a full log's budget.
-- `ifEnd(0)` does not take 0 for a recreated log's first offset.
-- A damaged manifest of a drill may block even `--instance`. A pin of a killed restore of 0.3.0 may fail every sweep. A sweep can race a fork's pin. A stale copy of the store and a reboot once forked a healthy log.
-  `archive retire` may hit a live instance if two sites share a `cluster-id`. The handover from a hung store may take minutes.
-- A stale Kafka commit after an eviction and a new registration; a proxy of 0.3.0 that ignores the suspension after a restore; a replaced static member after a change of coordinator; a false error 30 for a group without a log after a restart.
+- Under a read quota one of 64 partitions got nothing for 80 s, where 0.3.0 served each. librdkafka groups resume 20 to 45 s after a long outage. After two rewinds, aiokafka and librdkafka with manual commits stayed on error 44.
+- Two concurrent openings of a named partitioned session may fence both. An evicted sharded projection drops its only state at a handover. A Kafka group with the name of a filtered consumer gets all records.
+- After `trust-disks` on empty disks, `log delete` and `log restore` once restored the empty fork. `archive retire` refuses after a restore in place, and reported several sites for one upgraded cluster.
+- A transient read error counts as damage. An end mark in an older copy of the store is forgotten. Segments with only commands may escape the budget during an outage of the store. A node of 0.3.0 may stall in a repair from upgraded peers,
+  and cannot parse the token of a whole log. `trust-disks-after`, and all new archive code on S3, are untested.
+- A log raises its format only at its next write, so rules of format 4 may miss idle logs. Repeated `session delete` may exceed a full log's budget.
 
 ## Checks that passed
 
 | Check | Commit | Result |
 | --- | --- | --- |
-| The 92 external scripts of this release's bugs | `d8743534` | 91; the quota burst failed |
-| The 157 older external scripts | `10f486e9` | 152. Four are known not to pass. `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
-| Campaign, seeds 1 to 2,000; `run-faults local --seed 7 --duration 2m` | `752617e2` | Passed |
-| `.ci/run`, the demo, and the emulated full job with proxies | `511cfd45` | Passed |
-| Rolling upgrade from 0.3.0 | `d169277c` | Passed |
+| The 92 external scripts of this release's bugs, without their controls | `9ab9e147` | 92 |
+| The 157 older external scripts | `9ab9e147` | 151. Five fail on 0.3.0 too, and one lacked its client |
+| Campaign, seeds 20,001 to 22,000; `run-faults local --seed 8 --duration 2m`; the rolling upgrade from 0.3.0 | `a144adcc` | Passed |
+| Archive campaign, 1,000 seeds | `3af0c656` | 999 |
+| Promise check of partitioned logs, seeds 271 to 273 | `b529bbaf` | Passed |
+| Promise check of the features, seeds 271 to 273 | `b529bbaf` | **None passed as recorded.** In 271 the two recorders' clocks differed by 5.3 ms, and all checks pass with that removed. 272 and 273 each reject one `INVALID_ARGUMENT` for a read from a node that had no replica any more |
 
 ## Next: the main job
 
@@ -119,4 +125,4 @@ case, because a partitioned consumer now needs partition 0 to start.
 
 ## Working in parallel
 
-Nine checkouts exhaust 32 cores and 128 GiB, since the simulation's test JVMs have no heap limit. Run that module with `-Plong`, and the stock clients with `-Pkafka-clients`, before a merge.
+Nine checkouts exhaust 32 cores and 128 GiB, since the simulation's test JVMs have no heap limit. Most changes touch `wire-tags.txt` and `formats.md`, so merge those early. Run that module with `-Plong`, and the stock clients with `-Pkafka-clients`, before a merge.

@@ -18,3 +18,18 @@ The other two of the release and all three of `511cfd45` waited 1,050 to 1,829 s
 15,000 appends/s, with an append p99 of 22 ms and a delivery p99 of 68 ms. Repeat the comparison.
 
 `stall` has no archive, shards or Kafka clients. The file of each [bug](../README.md#bugs) names the costs of those fixes, which are mostly in availability.
+
+## At `c492e6f9`
+
+Each run was `stall` and then the emulated job with proxies and seed 1, alternately on one 32-core virtual machine. The host starved the first three runs. Times are in ms.
+
+| Commit | Wait for the host, s | `stall`: p99; CPU s per million | Emulated job: result; append p99; delivery p99 |
+| --- | --- | --- | --- |
+| `64a2c9ed` | 1,522 | 156; 43.5 | Incomplete; 26,083; 33,161 |
+| `c492e6f9` | 1,221 | **No result;** its error was not kept | Verified; 528; 877 |
+| `64a2c9ed` | 1,416 | 5,460; 42.2 | Incomplete; 258; 512 |
+| `c492e6f9` | 55 | 10.6; 39.3 | Verified; 22.7; 54.5 |
+| `64a2c9ed` | 169 | 14.8; 38.6 | Verified; 38.1; 100.9 |
+| `c492e6f9` | 48 | 12.5; 39.7 | Verified; 18.0; 57.6 |
+
+The last three runs show about 2% more CPU time in `stall`, against a single run of the release. The waits differ too much to compare the latencies.
