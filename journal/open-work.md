@@ -45,7 +45,8 @@ Each should be restored or confirmed as a limit. [Review 303](reviews/303-change
   which can stay behind for as long as the load lasts.
 - **Coverage.** `fault-tests/run-oversized-upgrade` is not in CI. [Entry 286](measurements/286-default-nodes-at-their-limits.md) lists the limits at which no node ran. Nobody has shown that a proxy's shares of memory fit at once,
   repeated the run in which a late budget gave `DISK_FULL`, run `many-logs` at its full rate, or the full job with TLS and faults. NFS, directory buckets and lifecycle rules are only documented.
-- **Runs on the final code:** the soak, 10,000 seeds, all mutants, every mode of the promise check, the upgrade from 0.2.0, the Kafka ecosystem, and the time of `mvn verify` on two cores, which has gained tests.
+- **Runs on the final code:** the soak, 10,000 seeds, all mutants, every mode of the promise check, and the Kafka ecosystem.
+- **`mvn verify` takes 12 min 2 s on two cores,** against a limit of 10. That was one run, as root, while other cores were busy. `simulation` takes 197 s, `kafka` 79 and `server` 71. Tag the doubled restore classes `long` first.
 - `docs/performance.md` lacks entries [248](measurements/248-last-rows.md), [281](measurements/281-cost-of-format-4.md) and [304](measurements/304-where-the-time-goes.md), and its `many-logs` row predates the fix of that benchmark.
 
 Given up, with a proof or an attempt: [commands behind a retained record](bugs/cluster/plain-use-stops-log.md) cannot be cut, a full log on full disks refuses a first snapshot above its quota (entry 234), and
@@ -65,8 +66,9 @@ accepting a store without its newest object lost records, and was undone.
 | Check | Commit | Result |
 | --- | --- | --- |
 | The 92 external scripts of this release's bugs, without their controls | `9ab9e147` | 92 |
-| The 157 older external scripts | `9ab9e147` | 151. Five fail on 0.3.0 too, and one lacked its client |
+| The 157 older external scripts | `9ab9e147` | 151. Five fail on 0.3.0 too. One lacked its client, and passed with it at `c492e6f9` |
 | Campaign, seeds 20,001 to 22,000; `run-faults local --seed 8 --duration 2m`; the rolling upgrade from 0.3.0 | `a144adcc` | Passed |
+| `.ci/run` in 29 minutes, the demo, the emulated job, and the rolling upgrade from 0.2.0 | `c492e6f9` | Passed |
 | Archive campaign, 1,000 seeds | `3af0c656` | 999 |
 | Promise check of partitioned logs, seeds 271 to 273 | `b529bbaf` | Passed |
 | Promise check of the features, seeds 271 to 273 | `b529bbaf` | **None passed as recorded.** In 271 the two recorders' clocks differed by 5.3 ms, and all checks pass with that removed. 272 and 273 each reject one `INVALID_ARGUMENT` for a read from a node that had no replica any more |

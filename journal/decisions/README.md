@@ -126,3 +126,5 @@
 | [255 The state has a budget per node](255-state-budget.md) | What a log forgets or refuses when its node is short of heap |
 | [270 Rights in the archive](270-archived-rights.md) | Which grants, tokens and quotas a restore selects |
 | [282 Limits of Kafka consumers](282-limits-of-kafka-consumers.md) | What no response can change in a client |
+| [290 Restores in the campaign and the model](290-archive-campaign.md) | What they cover, and what stays open |
+| [294 Rights after a disk restore](294-suspended-rights.md) | Suspended until an operator confirms them |

@@ -37,4 +37,5 @@
 | [228 500 logs on tmpfs](228-many-logs-on-tmpfs.md) | Three unverified runs at a p99 of 134 to 390 ms |
 | [248 The last rows before 0.3.0](248-last-rows.md) | `mvn verify` on two cores |
 | [281 What the fixes of format 4 cost](281-cost-of-format-4.md) | `stall` in turn with 0.3.0 |
+| [286 Default nodes at their limits](286-default-nodes-at-their-limits.md) | No memory error; some limits were not run |
 | [304 Where the main job's time goes](304-where-the-time-goes.md) | At a tenth of the rate on one machine, threads wait for cores |

@@ -30,4 +30,6 @@
 | [247 Changed tests](247-changed-tests.md) | The campaign, fault runs and upgrade on the merged code; a sharded consumer that could not join a partition, and two dropped tests |
 | [256 Growth and halts](256-growth-and-halts.md) | What clients can make grow, its bounds, and every path to a halt |
 | [280 Changed tests](280-changed-tests.md) | Fault runs that missed a survived exception, a script that accepted any error, and changed expectations; by reading only |
+| [298 Checks without evidence](298-recorder-and-proxy-tests.md) | The recorder's change, and the tests of a proxy's memory |
+| [299 A hundred seeds on limited links](299-seeds-of-the-link-tests.md) | No wrong answer, and one state that did not end |
 | [303 Changed tests](303-changed-tests.md) | An overload test with a chosen capacity, a restore test on one node, the kafkajs driver, and promises with new conditions |
