@@ -93,7 +93,10 @@ public final class ReadOptions {
     return new ReadOptions(fromOffset, fromTime, consumerName, follow, value, nodeId, token, proxy, filter);
   }
 
-  /** Returns options that read only from the replica on this node, or with 0 from any. */
+  /**
+   * Returns options that read only from the replica on this node, or with 0 from any. The read fails with
+   * {@code INVALID_ARGUMENT} if the node has no replica, or once its replica has moved to another node.
+   */
   public ReadOptions node(int value) {
     return new ReadOptions(fromOffset, fromTime, consumerName, follow, local, value, token, proxy, filter);
   }

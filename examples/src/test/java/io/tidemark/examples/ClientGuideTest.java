@@ -33,12 +33,14 @@ import java.util.concurrent.locks.LockSupport;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Checks what docs/guide/clients.md says about the public API against real nodes. */
 @ExtendWith(TestCluster.Resolver.class)
+@Tag("long")
 class ClientGuideTest {
   private final TestCluster cluster;
   private final TidemarkClient client;

@@ -16,6 +16,7 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** librdkafka joins again in the background, so the commit of a record from before a rewind has the new generation. */
 @ExtendWith(SharedCluster.class)
+@Tag("long")
 class RewoundMemberTest {
   private TestCluster cluster;
   private String log;

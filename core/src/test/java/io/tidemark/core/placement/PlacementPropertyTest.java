@@ -6,10 +6,12 @@ import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+@Tag("long")
 class PlacementPropertyTest {
   @ParameterizedTest
   @CsvSource({"10, 3", "100, 3", "100, 10", "1000, 3", "1000, 100"})

@@ -13,10 +13,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(TestCluster.Resolver.class)
+@Tag("long")
 class GracefulShutdownTest {
   private static final String LOG_NAME = "handover-0";
   private static final int READER_COUNT = 10;

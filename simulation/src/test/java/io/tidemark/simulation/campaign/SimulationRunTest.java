@@ -9,24 +9,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class SimulationRunTest {
   private static final int SEED_COUNT = 120;
+  private static final int QUICK_SEED_COUNT = 12;
 
   @Test
+  void promisesHoldOnTheFirstSeeds() {
+    runSeeds(QUICK_SEED_COUNT);
+  }
+
+  @Test
+  @Tag("long")
   void promisesHoldAndRarePathsAreReachedOnFixedSeeds() {
-    CampaignReport report = new CampaignReport();
-    LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(seed -> SimulationRun.runSeed(seed, null))
-        .forEach(result -> {
-          result.failure().ifPresent(failure -> {
-            throw new AssertionError(
-                "seed " + result.seed() + " failed; replay it with simulation/run-campaign --seeds "
-                    + result.seed() + " --trace",
-                failure);
-          });
-          report.addResult(result);
-        });
+    CampaignReport report = runSeeds(SEED_COUNT);
 
     List<Enum<?>> expectedPaths = new ArrayList<>(List.of(FaultKind.values()));
     expectedPaths.addAll(List.of(ReplicaEvent.ACTIVE_BY_WITNESS, ReplicaEvent.ACTIVE_BY_REJOIN,
@@ -51,6 +49,22 @@ class SimulationRunTest {
       assertThat(untraced.fingerprint()).isEqualTo(first.fingerprint());
       assertThat(untraced.stepCount()).isEqualTo(first.stepCount());
     }
+  }
+
+  /** Runs the seeds from 1 to {@code seedCount}, and fails if one violates an invariant. */
+  private static CampaignReport runSeeds(int seedCount) {
+    CampaignReport report = new CampaignReport();
+    LongStream.rangeClosed(1, seedCount).parallel().mapToObj(seed -> SimulationRun.runSeed(seed, null))
+        .forEach(result -> {
+          result.failure().ifPresent(failure -> {
+            throw new AssertionError(
+                "seed " + result.seed() + " failed; replay it with simulation/run-campaign --seeds "
+                    + result.seed() + " --trace",
+                failure);
+          });
+          report.addResult(result);
+        });
+    return report;
   }
 
   /** A message prints a byte array as its identity hash code. */

@@ -19,9 +19,11 @@ import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Whatever interrupts the storage, it recovers a prefix of its write queue that includes all it reported durable. */
+@Tag("long")
 class StorageCrashTest {
   private static final int ROUND_COUNT = 4;
   private static final int STEP_COUNT = 120;
