@@ -8,8 +8,6 @@
 
 **Fix.** Answers are compressed in blocks of 32, so that ordinary ones fit the heap of any permitted number of replicas. Further anonymous sessions are refused, and so are large commands of a log whose answers are large. Declarations of consumers count at their admission. Unsealed decision records and the HTTP listener's pools have bounds.
 
-**Open.** Kafka producers are still forgotten early: they never close, so a refusal would in time lock out every new one. A follower with a smaller heap is not protected, because the leader does not know its budget.
-
-**Cost.** Anonymous sessions that were never closed can keep an exhausted node refusing new ones until an operator runs `session expire`. An independent model-run test found that lockout before the command existed.
+**Cost.** The refusal of anonymous sessions caused a [lockout](unclosed-sessions-lock-out-log.md), so they expire again.
 
 **Test.** `StateSizeTest`, `CommandDeduplicationTableTest`, `IdlePoolTest`.

@@ -271,15 +271,6 @@ public final class TidemarkAdmin {
   }
 
   /**
-   * Frees the memory of anonymous sessions that were never closed. All but the {@code keptCount} most recently used
-   * expire, and their holders get the code SESSION_EXPIRED. Takes a log without partitions, or one partition.
-   */
-  public void expireSessions(String logName, int keptCount, String reason) {
-    client.commitCommand(logName,
-        new SessionCommand.ExpireSessions(keptCount, Names.requireValidText("reason", reason)), Response.Done.class);
-  }
-
-  /**
    * Registers a new or evicted consumer. No record at or above its checkpoint is deleted while it is registered.
    *
    * <p>

@@ -63,6 +63,25 @@ class ChangedRetryTest {
   }
 
   @Test
+  void refusesAKeylessRecordInAnotherPartitionAfterTheProducerHasExpired() throws IOException {
+    String topic = createTopic("forgotten");
+    storeRecord(topic, 0, 0, "a");
+    try (WireClient other = cluster.connectTo(1)) {
+      Requests.identifyAsJavaClient(other);
+      for (long firstId = 1L << 50; firstId < (1L << 50) + 4096; firstId += 256) {
+        for (int index = 0; index < 256; index++) {
+          other.send(createProduce(topic, createBatch(firstId + index, 0, 0, "other")));
+        }
+        IntStream.range(0, 256).forEach(_ -> other.receive());
+      }
+    }
+    reconnect();
+
+    assertThat(sendRecord(topic, 1, 0, "a")).isNotEqualTo(Errors.NONE);
+    assertThat(listEndOffsets(topic)).containsExactly(4097L, 0L, 0L);
+  }
+
+  @Test
   void refusesARetryThatFollowsATimeoutOnTheSameConnection() {
     String topic = createTopic("overlapped");
     storeRecord(topic, 2, 0, "first");

@@ -13,8 +13,8 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code tidemark session}. */
-@Command(name = "session", description = "List and delete the sessions of producers.",
-    subcommands = {SessionCommands.ListSessions.class, SessionCommands.Delete.class, SessionCommands.Expire.class})
+@Command(name = "session", description = "List and delete the named sessions of producers.",
+    subcommands = {SessionCommands.ListSessions.class, SessionCommands.Delete.class})
 public final class SessionCommands {
   private SessionCommands() {}
 
@@ -46,30 +46,6 @@ public final class SessionCommands {
       Response.SessionDeleted deletion = client.getAdmin().deleteSession(logName, sessionName, reason);
       getOutput().printResult(Results.convertSessionDeletion(logName, deletion),
           "Deleted session " + sessionName + " by decision " + deletion.decisionId() + ".");
-    }
-  }
-
-  @Command(name = "expire", description = "Free the memory of anonymous sessions that were never closed, and record "
-      + "that decision. The holder of an expired session gets SESSION_EXPIRED.")
-  static final class Expire extends LogCommand implements RepeatedPerPartition {
-    @Option(names = "--keep", required = true, paramLabel = "COUNT",
-        description = "How many of the most recently used anonymous sessions stay.")
-    private int keptCount;
-
-    @Option(names = "--reason", required = true, paramLabel = "TEXT", converter = Converters.ReasonConverter.class,
-        description = "Why, for the decision record.")
-    private String reason;
-
-    @Override
-    public boolean changesLog() {
-      return true;
-    }
-
-    @Override
-    protected void run(TidemarkClient client) {
-      client.getAdmin().expireSessions(logName, keptCount, reason);
-      getOutput().printResult(new JsonObject().put("log", logName).put("max_anonymous_sessions", keptCount),
-          "Log " + logName + " has at most " + keptCount + " anonymous sessions.");
     }
   }
 }

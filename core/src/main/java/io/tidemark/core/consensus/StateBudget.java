@@ -2,6 +2,9 @@ package io.tidemark.core.consensus;
 
 /** The estimated heap of the replicated state of all replicas of a node. */
 public interface StateBudget {
+  /** A leader whose state of {@code usedBytes} has parts that can expire. Any thread may run {@code onShortage}. */
+  record Subscriber(long logId, long usedBytes, Runnable onShortage) {}
+
   long getLimitBytes();
 
   long getUsedBytes();
@@ -13,6 +16,28 @@ public interface StateBudget {
   boolean hasTooManyCopies();
 
   void addCopyBytes(long deltaBytes);
+
+  /**
+   * Returns whether a replica with {@code replicaBytes} should expire sessions. That begins below twice the budget,
+   * where growth is refused, and concerns only the replicas above the mean use at that point.
+   */
+  default boolean isShortage(long replicaBytes) {
+    return getUsedBytes() > getLimitBytes() / 4 * 7 && replicaBytes > getShareBytes() / 4 * 7;
+  }
+
+  /**
+   * Returns whether the node risks its heap by keeping a replica with {@code replicaBytes}, once its total has grown by
+   * {@code addedBytes}. Leaders with the same budget stop a log at half of the first limit.
+   */
+  default boolean isOverflow(long replicaBytes, long addedBytes) {
+    return replicaBytes > 2 * getLimitBytes()
+        || getUsedBytes() + addedBytes > getLimitBytes() / 2 * 7 && replicaBytes > getShareBytes();
+  }
+
+  /** Notifies and removes {@code subscriber} once {@link #isShortage} holds for it, since an idle log has no turns. */
+  default void addSubscriber(Subscriber subscriber) {}
+
+  default void removeSubscriber(Subscriber subscriber) {}
 
   /** Changes the totals by amounts that may be negative. */
   void addUsage(long deltaBytes, int deltaReplicaCount);

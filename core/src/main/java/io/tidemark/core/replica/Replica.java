@@ -66,7 +66,8 @@ public final class Replica {
     this.storage = storage;
     state = new LogState(descriptor, this::onEntryApplied);
     raft = new RaftReplica(config, host, storage, recovered, durabilityMarkerStore, state, founding);
-    stateMemory = new StateMemory(state, host.getReplicationMemory().getStateBudget());
+    stateMemory = new StateMemory(descriptor.logId(), state, host.getReplicationMemory().getStateBudget(),
+        host::requestDrainFromAnyThread);
   }
 
   public RaftReplica getRaft() {
@@ -179,6 +180,8 @@ public final class Replica {
       Sequencer current = updateSequencer();
       if (current != null) {
         current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
+      } else if (raft.getLeaderId() != 0) {
+        stateMemory.findExcessiveBytes().ifPresent(host::stopForMemory);
       }
     });
     long segmentBytes = getRetention().chooseSegmentBytes(raft.getSegments());

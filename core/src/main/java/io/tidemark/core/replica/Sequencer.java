@@ -135,7 +135,7 @@ final class Sequencer {
       finishRewrite(rewrite, Objects.requireNonNull(speculativeSessions));
     }
     conditions.updateKeyTable();
-    if (queue.isEmpty() || !leader.isReady() || !isRoundDue(isCoalescing)) {
+    if (queue.isEmpty() && !stateMemory.hasDueLimits() || !leader.isReady() || !isRoundDue(isCoalescing)) {
       return;
     }
     if (speculativeSessions == null) {
@@ -216,7 +216,7 @@ final class Sequencer {
 
   private void appendStateLimits(SessionTable sessions) {
     if (state.getRetention().getFormatVersion() >= FormatVersion.V4 && leader.canAppend()) {
-      stateMemory.takeDueLimits(leader.getTail().getIndex() + 1).ifPresent(limits -> {
+      stateMemory.takeLimits(leader.getTail().getIndex() + 1).ifPresent(limits -> {
         byte[] payload = LogState.LIMITS_CODEC.encode(limits);
         appendEntry(EntryType.STATE_LIMITS, 0, leader.allocateFrame(payload.length).writeBytes(payload));
         sessions.applyLimits(limits);

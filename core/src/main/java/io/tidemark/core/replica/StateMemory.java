@@ -7,6 +7,7 @@ import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.session.StateCounts;
 import io.tidemark.core.state.LogState;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
@@ -17,14 +18,16 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Counts one replica's state in the node's {@link StateBudget}, and tells a leader how to keep within it.
  *
  * <p>
  * A log within its equal share is never restricted. While the node exceeds its budget, the other logs forget what only
- * serves late retries. At twice the budget they also expire Kafka producers, which never close, and refuse any
- * other growth.
+ * serves late retries. Near twice the budget they also expire their least recently used anonymous sessions and Kafka
+ * producers, which may never close. At twice the budget they refuse any growth.
  */
 final class StateMemory {
   /** Per log, whatever the node's budget: the whole windows of 256 sessions in which every condition is refused. */
@@ -37,13 +40,16 @@ final class StateMemory {
 
   /** The components of {@link StateCounts}, in their order. */
   private enum Kind {
-    REFUSAL(40, 256), REPLACED_SESSION(700, 16), PRODUCER(400, 16);
+    REFUSAL(40, 256, 2), REPLACED_SESSION(700, 16, 2), PRODUCER(400, 16, 8), ANONYMOUS_SESSION(700, 16, 8);
 
     /** Per element. */
     final int heapBytes;
     final int minCount;
+    /** One entry expires this fraction. It is small for the kinds whose clients may be running. */
+    final int expiryDivisor;
 
-    Kind(int heapBytes, int minCount) {
+    Kind(int heapBytes, int minCount, int expiryDivisor) {
+      this.expiryDivisor = expiryDivisor;
       this.heapBytes = heapBytes;
       this.minCount = minCount;
     }
@@ -53,18 +59,23 @@ final class StateMemory {
         case REFUSAL -> counts.refusalCount();
         case REPLACED_SESSION -> counts.replacedSessionCount();
         case PRODUCER -> counts.producerCount();
+        case ANONYMOUS_SESSION -> counts.anonymousSessionCount();
       };
     }
 
-    /** Returns the limit of this kind in an entry that halves {@code halved}. */
-    int chooseLimit(Kind halved, StateCounts counts) {
-      return this == halved ? Math.max(minCount, getCount(counts) / 2) : Integer.MAX_VALUE;
+    /** Returns the limit of this kind in an entry that reduces {@code reduced}. */
+    int chooseLimit(Kind reduced, StateCounts counts) {
+      return this == reduced ? getCount(counts) - getCount(counts) / expiryDivisor : Integer.MAX_VALUE;
     }
   }
 
   private final LogState state;
   private final StateBudget budget;
-  private StateCounts counts = new StateCounts(0, 0, 0);
+  private final long logId;
+  private final Runnable onShortage;
+  private StateBudget.@Nullable Subscriber subscriber;
+  private StateCounts counts = new StateCounts(0, 0, 0, 0);
+  private boolean isReducible;
   private long measuredBytes;
   private long measuredIndex = -1;
   private long measuredNanos;
@@ -72,9 +83,14 @@ final class StateMemory {
   private long admittedBytes;
   /** The last entry with limits. No other follows until its effect is measured. */
   private long limitsIndex;
+  /** Whether a command has been told to retry after the next entry with limits. */
+  private boolean hasDelayedCommand;
   private boolean isClosed;
 
-  StateMemory(LogState state, StateBudget budget) {
+  /** Any thread may run {@code onShortage}, after which {@link #hasDueLimits} should be called. */
+  StateMemory(long logId, LogState state, StateBudget budget, Runnable onShortage) {
+    this.logId = logId;
+    this.onShortage = onShortage;
     this.state = state;
     this.budget = budget;
     budget.addUsage(0, 1);
@@ -94,20 +110,42 @@ final class StateMemory {
     measuredIndex = appliedIndex;
     measuredNanos = nowNanos;
     admittedBytes = 0;
+    isReducible = counts.refusalCount() > MAX_REFUSAL_COUNT || findLargest(Kind.values()).isPresent();
+    unsubscribe();
     budget.addUsage(measuredBytes + admittedBytes - previousBytes, 0);
   }
 
-  /** Returns the limits that the leader should append as entry {@code index}, if any. The caller must append them. */
-  Optional<StateCounts> takeDueLimits(long index) {
-    if (measuredIndex < limitsIndex) {
-      return Optional.empty();
+  /** Returns whether the leader should call {@link #takeLimits}. If not, {@code onShortage} runs once that changes. */
+  boolean hasDueLimits() {
+    if (!isReducible || measuredIndex < limitsIndex) {
+      return false;
     }
-    Optional<Kind> halved = counts.refusalCount() > MAX_REFUSAL_COUNT ? Optional.of(Kind.REFUSAL) : chooseHalvedKind();
-    if (halved.isPresent()) {
+    if (chooseReducedKind().isEmpty()) {
+      subscriber = new StateBudget.Subscriber(logId, measuredBytes, onShortage);
+      budget.addSubscriber(subscriber);
+    }
+    // Another thread may have caused a shortage before the subscription.
+    return chooseReducedKind().isPresent();
+  }
+
+  /** Returns the size of the state if it is far beyond what leaders with this node's heap would have admitted. */
+  OptionalLong findExcessiveBytes() {
+    return logId != LogDescriptor.METADATA_LOG_ID && state.getRetention().getFormatVersion() >= FormatVersion.V4
+        && budget.isOverflow(measuredBytes - estimateBytes(Kind.REFUSAL), 0)
+            ? OptionalLong.of(measuredBytes - estimateBytes(Kind.REFUSAL))
+            : OptionalLong.empty();
+  }
+
+  /** Returns the limits that the leader must append as entry {@code index}, if any. */
+  Optional<StateCounts> takeLimits(long index) {
+    Optional<Kind> reduced = measuredIndex < limitsIndex ? Optional.empty() : chooseReducedKind();
+    if (reduced.isPresent()) {
       limitsIndex = index;
+      hasDelayedCommand = false;
     }
-    return halved.map(kind -> new StateCounts(Kind.REFUSAL.chooseLimit(kind, counts),
-        Kind.REPLACED_SESSION.chooseLimit(kind, counts), Kind.PRODUCER.chooseLimit(kind, counts)));
+    return reduced.map(kind -> new StateCounts(Kind.REFUSAL.chooseLimit(kind, counts),
+        Kind.REPLACED_SESSION.chooseLimit(kind, counts), Kind.PRODUCER.chooseLimit(kind, counts),
+        Kind.ANONYMOUS_SESSION.chooseLimit(kind, counts)));
   }
 
   /**
@@ -132,27 +170,39 @@ final class StateMemory {
     if (addedBytes == 0) {
       return Optional.empty();
     }
-    if (!isExhausted(addedBytes * ConsumerMemory.countAffectedPartitions(state.getRetention(), request.command()))) {
+    long totalBytes = addedBytes * ConsumerMemory.countAffectedPartitions(state.getRetention(), request.command());
+    if (!isExhausted(totalBytes)) {
       admittedBytes += addedBytes * voterCount;
       budget.addUsage(addedBytes * voterCount, 0);
       return Optional.empty();
     }
+    // No session expires for a command that would be refused all the same.
+    long reducibleBytes = Arrays.stream(Kind.values()).filter(this::canReduce).mapToLong(this::estimateBytes).sum();
+    if (state.getRetention().getFormatVersion() >= FormatVersion.V4 && reducibleBytes > 0
+        && !isExhausted(totalBytes - reducibleBytes)) {
+      hasDelayedCommand = measuredIndex >= limitsIndex;
+      return Optional.of(Failure.of(ErrorCode.OVERLOADED,
+          "the leader is expiring the log's least recently used sessions to free memory; retry the command"));
+    }
     return Optional.of(Failure.of(ErrorCode.LIMIT_EXCEEDED, "the leader's node has no memory for more sessions,"
         + " consumers, snapshots or commands above " + MAX_SMALL_COMMAND_BYTES + " bytes of this log, whose state"
         + " takes " + Units.formatSize(measuredBytes) + " of "
-        + Units.formatSize(budget.getUsedBytes()) + " for all logs. Remove unclosed sessions with"
-        + " 'tidemark session expire', delete session names, unregister consumers, lower snapshots-per-kind, use fewer"
+        + Units.formatSize(budget.getUsedBytes()) + " for all logs. Delete session names,"
+        + " unregister consumers, lower snapshots-per-kind, use fewer"
         + " shards or partitions, or give the nodes a larger heap"));
   }
 
   /** Call it when a leadership ends, whose last entries may never be applied. */
   void forgetProposals() {
     limitsIndex = 0;
+    hasDelayedCommand = false;
+    unsubscribe();
   }
 
   void close() {
     if (!isClosed) {
       isClosed = true;
+      unsubscribe();
       budget.addUsage(-measuredBytes - admittedBytes, -1);
     }
   }
@@ -166,19 +216,34 @@ final class StateMemory {
     };
   }
 
-  private Optional<Kind> chooseHalvedKind() {
-    if (measuredBytes <= budget.getShareBytes() || budget.getUsedBytes() <= budget.getLimitBytes()) {
-      return Optional.empty();
+  private void unsubscribe() {
+    if (subscriber != null) {
+      budget.removeSubscriber(subscriber);
+      subscriber = null;
     }
-    return findLargest(Kind.REFUSAL, Kind.REPLACED_SESSION).or(
-        () -> isExhausted(0) ? findLargest(Kind.PRODUCER) : Optional.empty());
   }
 
-  /** A kind with a small part of the state is spared, since halving it would not help. */
+  private Optional<Kind> chooseReducedKind() {
+    if (counts.refusalCount() > MAX_REFUSAL_COUNT) {
+      return Optional.of(Kind.REFUSAL);
+    }
+    // The last eighth of a limit is left to the commands that arrive until the next measurement.
+    boolean isShortage = hasDelayedCommand || isExhausted(0) || budget.isShortage(measuredBytes)
+        || measuredBytes > budget.getLimitBytes() / 8 * 7 && measuredBytes > budget.getShareBytes();
+    if (!isShortage && (measuredBytes <= budget.getShareBytes() || budget.getUsedBytes() <= budget.getLimitBytes())) {
+      return Optional.empty();
+    }
+    return findLargest(Kind.REFUSAL, Kind.REPLACED_SESSION)
+        .or(() -> isShortage ? findLargest(Kind.PRODUCER, Kind.ANONYMOUS_SESSION) : Optional.empty());
+  }
+
   private Optional<Kind> findLargest(Kind... kinds) {
-    return Arrays.stream(kinds)
-        .filter(kind -> kind.getCount(counts) >= 2 * kind.minCount && estimateBytes(kind) >= measuredBytes / 8)
-        .max(Comparator.comparingLong(this::estimateBytes));
+    return Arrays.stream(kinds).filter(this::canReduce).max(Comparator.comparingLong(this::estimateBytes));
+  }
+
+  /** A kind with a small part of the state is spared, since reducing it would not help. */
+  private boolean canReduce(Kind kind) {
+    return kind.getCount(counts) >= 2 * kind.minCount && estimateBytes(kind) >= measuredBytes / 8;
   }
 
   private long estimateBytes(Kind kind) {

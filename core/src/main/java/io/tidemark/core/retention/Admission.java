@@ -145,8 +145,7 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
               || data.streamPendingConsumers()
                   .anyMatch(pending -> ShardNames.getConsumerName(pending.name()).equals(register.name()));
       // A name takes space in every later state checkpoint.
-      case SessionCommand session ->
-          session instanceof SessionCommand.DeleteSession || session instanceof SessionCommand.ExpireSessions;
+      case SessionCommand session -> session instanceof SessionCommand.DeleteSession;
       default -> true;
     };
   }

@@ -149,11 +149,6 @@ public final class RetentionState {
         "session deleted" + session.lastNumber().map(number -> " at number " + number).orElse("") + ": " + reason);
   }
 
-  public void recordSessionExpiry(EntryHeader entry, String actor, SessionCommand.ExpireSessions command) {
-    new DecisionWriter(data, entry, actor).addDecision(Decision.Type.POLICY_CHANGE, data.getLogName(),
-        "anonymous sessions expired beyond " + command.keptCount() + ": " + command.reason());
-  }
-
   /** Applies a committed entry of records. The first one dates the lag of holders in the first segment. */
   public void applyData(EntryHeader entry) {
     if (entry.firstOffset() == data.descriptor.firstOffset()) {
@@ -363,12 +358,10 @@ public final class RetentionState {
 
   /** Returns why the leader may not add a client's command to a log that ends at {@code endBytePosition}, if so. */
   public Optional<Failure> checkCommand(SegmentTable segments, long endBytePosition, Command command) {
-    if ((command instanceof SessionCommand.DeleteSession || command instanceof SessionCommand.ExpireSessions)
-        && data.deleted) {
+    if (command instanceof SessionCommand.DeleteSession && data.deleted) {
       return Optional.of(createDeletedFailure());
     }
-    if (command instanceof SessionCommand.DeleteSession && data.formatVersion < FormatVersion.V3
-        || command instanceof SessionCommand.ExpireSessions && data.formatVersion < FormatVersion.V4) {
+    if (command instanceof SessionCommand.DeleteSession && data.formatVersion < FormatVersion.V3) {
       return Optional.of(Failure.of(ErrorCode.UNSUPPORTED_VERSION,
           "log '" + data.getLogName() + "' cannot delete a session until every node is upgraded"));
     }

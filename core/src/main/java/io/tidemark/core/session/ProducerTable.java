@@ -155,6 +155,10 @@ public final class ProducerTable {
 
   ProducerWindow describeProducer(long producerId) {
     Producer producer = producers.get(producerId);
+    if (producer == null && expired.containsId(producerId)) {
+      return new ProducerWindow(0, List.of(), 0, 0,
+          expired.getMaxTimestamp() > 0 ? expired.getMaxTimestamp() : Long.MAX_VALUE, 0);
+    }
     if (producer == null || producer.closed()) {
       return ProducerWindow.EMPTY;
     }
@@ -178,7 +182,7 @@ public final class ProducerTable {
         ? null
         : Failure.of(isNew ? ErrorCode.SESSION_FENCED : ErrorCode.SESSION_EXPIRED, "producer " + producerId
             + " has expired: a log keeps its " + MAX_PRODUCERS
-            + " most recently used producers. "
+            + " most recently used producers, and fewer on a node that is short of memory. "
             + "Create a new producer");
   }
 

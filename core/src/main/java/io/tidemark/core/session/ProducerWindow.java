@@ -9,7 +9,8 @@ import java.util.List;
  * @param baseOffsets in increasing order; empty if the log does not know the producer
  * @param endOffset the offset after the last batch
  * @param nextSequence the sequence after the last batch
- * @param maxTimestamp the highest timestamp of all the producer's records, or 0 if that is unknown
+ * @param maxTimestamp the highest timestamp of all the producer's records, or 0 if that is unknown. For an expired
+ *        producer it is a positive upper bound
  * @param lastContentHash the content hash of the last batch
  */
 public record ProducerWindow(int epoch, List<Long> baseOffsets, long endOffset, int nextSequence, long maxTimestamp,

@@ -86,7 +86,8 @@ public final class SessionTable {
   }
 
   public StateCounts countExpirable() {
-    return new StateCounts(countRefusals(), replacedSessions.size(), producers.getProducerCount());
+    return new StateCounts(countRefusals(), replacedSessions.size(), producers.getProducerCount(),
+        anonymousSessions.size());
   }
 
   /** Returns about the heap of the sessions, without their refused conditions and the Kafka producers. */
@@ -109,6 +110,7 @@ public final class SessionTable {
   /** Expires what exceeds {@code limits}, least recently used first. Call it between entries. */
   public void applyLimits(StateCounts limits) {
     expireSessions(replacedSessions, limits.replacedSessionCount());
+    expireSessions(anonymousSessions, limits.anonymousSessionCount());
     producers.expireProducers(limits.producerCount());
     int excessCount = countRefusals() - limits.refusalCount();
     // The holder of an open session is the likeliest to retry.
@@ -138,10 +140,6 @@ public final class SessionTable {
           openSession(entry, token, actor, open.name(), maxRecordBytes, formatVersion);
       case SessionCommand.CloseSession close -> closeSession(close.sessionId());
       case SessionCommand.DeleteSession delete -> deleteSession(delete);
-      case SessionCommand.ExpireSessions expire -> {
-        expireSessions(anonymousSessions, expire.keptCount());
-        yield Response.DONE;
-      }
     };
   }
 
@@ -168,7 +166,7 @@ public final class SessionTable {
     if (session == null) {
       return Failure.of(ErrorCode.SESSION_EXPIRED, "session " + append.sessionId() + " is closed or has expired: a log"
           + " keeps the " + MAX_EXPIRABLE_SESSIONS + " most recently used anonymous or replaced sessions, and fewer"
-          + " replaced ones on a node that is short of memory. Open a new session; a named one lasts until it is"
+          + " on a node that is short of memory. Open a new session; a named one lasts until it is"
           + " reopened");
     }
     if (isOtherSession(append.sessionId(), append.sessionToken())) {

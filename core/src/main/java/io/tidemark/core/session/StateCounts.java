@@ -6,4 +6,4 @@ package io.tidemark.core.session;
  *
  * @param refusalCount the refused conditions that sessions remember for retries
  */
-public record StateCounts(int refusalCount, int replacedSessionCount, int producerCount) {}
+public record StateCounts(int refusalCount, int replacedSessionCount, int producerCount, int anonymousSessionCount) {}

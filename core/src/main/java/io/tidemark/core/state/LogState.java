@@ -316,10 +316,7 @@ public final class LogState implements StateMachine {
           response = new Response.SessionDeleted(deleted.session(),
               retention.recordSessionDeletion(header, request.actor(), deleted.session(), delete.reason()));
         }
-        if (command instanceof SessionCommand.ExpireSessions expire) {
-          retention.recordSessionExpiry(header, request.actor(), expire);
-        }
-        if (command instanceof SessionCommand.DeleteSession || command instanceof SessionCommand.ExpireSessions
+        if (command instanceof SessionCommand.DeleteSession
             || command instanceof SessionCommand.OpenSession open && !open.name().isEmpty()) {
           // A copy of the numbers in every answer would multiply the size of a state checkpoint.
           trimsAndSessions.cacheResponse(request.token(),

@@ -53,7 +53,7 @@ class SessionPropertyTest {
         case 2 -> applyCommand(new SessionCommand.CloseSession(sessionId, 0));
         case 3 -> applyCommand(new SessionCommand.DeleteSession(name, "test", 0));
         case 4 -> {
-          var limits = new StateCounts(random.nextInt(6), random.nextInt(6), 0);
+          var limits = new StateCounts(random.nextInt(6), random.nextInt(6), 0, random.nextInt(6));
           tables.forEach(table -> table.applyLimits(limits));
           assertThat(tables.getFirst().countExpirable().refusalCount()).isLessThanOrEqualTo(limits.refusalCount());
         }

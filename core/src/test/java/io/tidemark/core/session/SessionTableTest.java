@@ -80,7 +80,7 @@ class SessionTableTest {
     }
     applyCommand(new SessionCommand.CloseSession(closedId, 0));
 
-    table.applyLimits(new StateCounts(1, 1, 1));
+    table.applyLimits(new StateCounts(1, 1, 1, Integer.MAX_VALUE));
     table = SessionTable.decode(table.captureState().get());
 
     assertThat(checkBatch(openId, 0)).isEqualTo(new SessionResponse.PartlyAppended(openId, refusals));

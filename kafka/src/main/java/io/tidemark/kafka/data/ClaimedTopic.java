@@ -36,8 +36,12 @@ final class ClaimedTopic {
   /** A client that sends one assignment this often in a row does not rotate, and repeats its records on purpose. */
   private static final int MAX_UNCHANGED_ATTEMPTS = 3;
 
-  /** The producer's last batch in partition {@code index}. */
-  private record LastBatch(int index, long logId, BatchSummary summary) {}
+  /** The producer's last batch in partition {@code index}. Nothing but a timestamp is known if it has expired. */
+  private record LastBatch(int index, long logId, BatchSummary summary, boolean isExpired) {
+    LastBatch(int index, long logId, BatchSummary summary) {
+      this(index, logId, summary, false);
+    }
+  }
 
   private final Caller caller;
   private final String name;
@@ -137,7 +141,7 @@ final class ClaimedTopic {
                 : response);
     return Futures.chainResponse(confirmation,
         SessionResponse.ProducerDescribed.class, producer -> producer.baseOffsets().isEmpty()
-            ? CompletableFuture.completedFuture(Response.DONE)
+            ? addExpiredBatch(index, log.logId(), producer.maxTimestamp(), lastBatches)
             : BatchScan.scanLog(caller, log.logId(), producer.baseOffsets().getLast(), 0, (batch, _, _) -> {
               lastBatches.add(new LastBatch(index, log.logId(), BatchSummary.summarizeBatch(batch)));
               return false;
@@ -151,6 +155,15 @@ final class ClaimedTopic {
               }
               return response;
             }));
+  }
+
+  /** {@code maxTimestamp} is 0 if the producer has never written to the partition. */
+  private static CompletableFuture<Response> addExpiredBatch(int index, long logId, long maxTimestamp,
+      Set<LastBatch> lastBatches) {
+    if (maxTimestamp > 0) {
+      lastBatches.add(new LastBatch(index, logId, BatchSummary.UNKNOWN.withPosition(-1, maxTimestamp), true));
+    }
+    return CompletableFuture.completedFuture(Response.DONE);
   }
 
   /**
@@ -185,6 +198,10 @@ final class ClaimedTopic {
     settleBatches(sent, repeated);
     List<LastBatch> conflicts =
         repeated.stream().filter(last -> !settledBatches.contains(last) && !isResent(last, sent)).toList();
+    if (conflicts.stream().anyMatch(LastBatch::isExpired)) {
+      return Failure.of(ErrorCode.SESSION_EXPIRED, "producer " + producerId + " has expired in a partition of log '"
+          + name + "' that may have stored records of this request. Create a new producer");
+    }
     boolean isDuplicate = repeated.stream().filter(last -> isResent(last, sent)).count() == sent.size();
     isProvenRetry |= conflicts.stream().anyMatch(last -> sent.containsKey(last.index()));
     unchangedAttemptCount = hasSameAssignment(sent, refusedBatches) ? unchangedAttemptCount + 1 : 1;
@@ -219,7 +236,7 @@ final class ClaimedTopic {
    * the application, whose client then answers a refusal with a Metadata request, sooner or later on this connection.
    */
   private boolean mayBeAbandoned(long timestamp, Set<LastBatch> lastBatches) {
-    if (lastBatches.stream().allMatch(last -> last.summary().timestamp() <= timestamp)) {
+    if (lastBatches.stream().allMatch(last -> last.isExpired() || last.summary().timestamp() <= timestamp)) {
       return false;
     }
     long metadataCount = caller.getPartitionProbes().getMetadataRequestCount();

@@ -24,11 +24,4 @@ public sealed interface SessionCommand extends Command {
    */
   @WireTag(133)
   record DeleteSession(String name, String reason, long sessionId) implements SessionCommand {}
-
-  /**
-   * Expires all but the {@code keptCount} most recently used anonymous sessions. Needs format 4. Answered with
-   * {@link Response.Done}.
-   */
-  @WireTag(134)
-  record ExpireSessions(int keptCount, String reason) implements SessionCommand {}
 }

@@ -32,7 +32,8 @@ public final class Catalog {
   public record Image(long nextOffset, long controllerEpoch, List<NodeEntry> nodes, List<LogMetadata> logs,
       int formatVersion, String clusterUuid, List<Long> deletedLogIds, CommandDeduplicationTable.Image commands,
       long epochBase,
-      Map<String, Long> endOffsetsByName, int reservedIdCount, KafkaMembership.Image kafkaMembership) {}
+      Map<String, Long> endOffsetsByName, int reservedIdCount, KafkaMembership.Image kafkaMembership,
+      long forgottenEndOffset) {}
 
   /** The ids of the nodes and logs that were added, changed or removed. */
   public record Changes(Set<Integer> nodeIds, Set<Long> logIds) {
@@ -43,6 +44,7 @@ public final class Catalog {
 
   /** A node that misses more deletions keeps the files of the earlier ones, and reports them. */
   private static final int MAX_DELETED_COUNT = 16_384;
+  private static final int MAX_DELETED_NAME_COUNT = 65_536;
   /** Puts an adopted log's version above those that clients have from the lost records, which follow its epoch. */
   private static final long ADOPTION_VERSION_STEP = 1 << 20;
   private static final int REMEMBERED_COMMAND_COUNT = 1024;
@@ -67,6 +69,8 @@ public final class Catalog {
   private long controllerEpoch;
   private long epochBase;
   private int reservedIdCount;
+  /** The highest end offset that has left {@link #endOffsetsByName}. It stands for every name that is not there. */
+  private long forgottenEndOffset;
   private int formatVersion = FormatVersion.V1;
   private Changes changes = new Changes();
 
@@ -194,7 +198,7 @@ public final class Catalog {
   public Image createImage() {
     return new Image(nextOffset, controllerEpoch, List.copyOf(nodesById.values()), List.copyOf(logsById.values()),
         formatVersion, clusterUuid, List.copyOf(deletedLogIds), commands.createImage(), epochBase,
-        new TreeMap<>(endOffsetsByName), reservedIdCount, kafkaMembership.createImage());
+        new TreeMap<>(endOffsetsByName), reservedIdCount, kafkaMembership.createImage(), forgottenEndOffset);
   }
 
   /** Replaces the whole content. */
@@ -211,6 +215,7 @@ public final class Catalog {
     epochBase = image.epochBase();
     reservedIdCount = image.reservedIdCount();
     clusterUuid = image.clusterUuid();
+    forgottenEndOffset = image.forgottenEndOffset();
     endOffsetsByName.clear();
     endOffsetsByName.putAll(image.endOffsetsByName());
     deletedLogIds.clear();
@@ -266,8 +271,7 @@ public final class Catalog {
             removeLog(log.getLogId());
             changes.logIds().add(log.getLogId());
           });
-      case CatalogRecord.OffsetsReserved reservation ->
-          endOffsetsByName.merge(reservation.name(), reservation.endOffset(), Math::max);
+      case CatalogRecord.OffsetsReserved reservation -> reserveOffsets(reservation.name(), reservation.endOffset());
       case CatalogRecord.LogIdReserved _ -> {
         // It is counted above.
       }
@@ -347,12 +351,24 @@ public final class Catalog {
   private long chooseFirstOffset(String name, Optional<Long> requestedOffset) {
     return formatVersion < FormatVersion.V3
         ? 0
-        : requestedOffset.orElse(endOffsetsByName.getOrDefault(name, 0L));
+        : requestedOffset.orElse(endOffsetsByName.getOrDefault(name, forgottenEndOffset));
   }
 
   private void recordEndOffset(LogMetadata log, long endOffset) {
     if (formatVersion >= FormatVersion.V3 && endOffset > 0) {
-      endOffsetsByName.merge(Partitions.getLogName(log.getName()), endOffset, Math::max);
+      reserveOffsets(Partitions.getLogName(log.getName()), endOffset);
+    }
+  }
+
+  /** Beyond the limit, the names with the lowest ends are forgotten, which raises new logs' first offsets least. */
+  private void reserveOffsets(String name, long endOffset) {
+    if (endOffset > forgottenEndOffset) {
+      endOffsetsByName.merge(name, endOffset, Math::max);
+    }
+    if (formatVersion >= FormatVersion.V4 && endOffsetsByName.size() > MAX_DELETED_NAME_COUNT) {
+      long[] endOffsets = endOffsetsByName.values().stream().mapToLong(Long::longValue).sorted().toArray();
+      forgottenEndOffset = endOffsets[endOffsets.length - MAX_DELETED_NAME_COUNT / 4 * 3];
+      endOffsetsByName.values().removeIf(offset -> offset <= forgottenEndOffset);
     }
   }
 

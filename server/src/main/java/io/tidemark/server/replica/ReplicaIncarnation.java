@@ -349,6 +349,12 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   @Override
+  public void stopForMemory(long stateBytes) {
+    setup.services().resources().getReplicaLimit().excludeReplica(setup.descriptor().logId(), stateBytes);
+    owner.restart(RetriableProblems.STATE_OVERFLOW);
+  }
+
+  @Override
   public void discardReplica(String reason) {
     owner.discardFiles(reason);
   }

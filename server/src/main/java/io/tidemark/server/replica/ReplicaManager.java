@@ -20,8 +20,10 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -32,6 +34,7 @@ import org.slf4j.LoggerFactory;
 /** The replicas of a node, by log id. Thread-safe. */
 public final class ReplicaManager {
   private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
+  private static final int MAX_DELETION_COUNT = 16_384;
 
   private final AtomicInteger ingestConnectionCount = new AtomicInteger();
   private final NodeConfig config;
@@ -47,7 +50,9 @@ public final class ReplicaManager {
   private final Map<EventLoopContext, Map<Long, LogReplica>> replicasByLoop = new HashMap<>();
   private final Map<Long, String> logNames = new ConcurrentHashMap<>();
   /** By log id, the removal of a deleted log's files. */
-  private final Map<Long, CompletableFuture<Void>> deletions = new HashMap<>();
+  private final NavigableMap<Long, CompletableFuture<Void>> deletions = new TreeMap<>();
+  /** The highest id that has left {@link #deletions}. Any log up to it may have had a replica in this process. */
+  private long forgottenLogId = -1;
   private boolean stopped;
 
   public ReplicaManager(NodeConfig config, NodeEnvironment environment, DataDirectory dataDirectory,
@@ -159,7 +164,7 @@ public final class ReplicaManager {
       logNames.put(descriptor.logId(), descriptor.name());
       replicas.put(descriptor.logId(), replica);
       Objects.requireNonNull(replicasByLoop.get(getLoopContext(descriptor.logId()))).put(descriptor.logId(), replica);
-      replica.start(deletion == null ? founding : FoundingProof.NONE);
+      replica.start(deletion == null && descriptor.logId() > forgottenLogId ? founding : FoundingProof.NONE);
     }
   }
 
@@ -196,6 +201,9 @@ public final class ReplicaManager {
             e.toString());
       }
     }, environment.storage().maintenanceExecutor()));
+    while (deletions.size() > MAX_DELETION_COUNT && deletions.firstEntry().getValue().isDone()) {
+      forgottenLogId = Math.max(forgottenLogId, deletions.pollFirstEntry().getKey());
+    }
   }
 
   /**

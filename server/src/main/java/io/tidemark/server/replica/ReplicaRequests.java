@@ -160,10 +160,6 @@ final class ReplicaRequests {
         throw new IllegalArgumentException("reason is blank; the decision record of a deletion needs one");
       }
     }
-    if (control.command() instanceof SessionCommand.ExpireSessions(int keptCount, String reason)
-        && (keptCount < 0 || Names.requireValidText("reason", reason).isBlank())) {
-      throw new IllegalArgumentException("keptCount=" + keptCount + " is negative, or reason is blank");
-    }
     if (control.logId() == LogDescriptor.METADATA_LOG_ID
         && !control.actor().startsWith(EventLoopContext.NODE_ACTOR_PREFIX)
         && !(control.command() instanceof PolicyCommand.RecordTrustedDisk)) {

@@ -26,6 +26,7 @@ import java.util.function.Consumer;
  * sender's rights. Each request is sent once and is not forwarded again, so retries are left to the sender.
  */
 final class RequestForwarder {
+  private static final int MAX_CACHED_LEADER_COUNT = 65_536;
   private static final Duration LOOKUP_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration FORWARD_TIMEOUT = Duration.ofSeconds(10);
   /** An estimate of the memory for an unanswered request, beyond its payload. */
@@ -99,6 +100,9 @@ final class RequestForwarder {
     Responder finishLookup = (response, _) -> loop.eventLoop().execute(() -> {
       lookupCallbacksByLogId.remove(logId);
       if (response instanceof StatusResponse.ReplicaReport report) {
+        if (leaderIdsByLogId.size() >= MAX_CACHED_LEADER_COUNT) {
+          leaderIdsByLogId.clear(); // Nothing else removes the ids of deleted logs.
+        }
         leaderIdsByLogId.put(logId, report.status().nodeId());
       }
       callbacks.forEach(waiting -> waiting.accept(response));

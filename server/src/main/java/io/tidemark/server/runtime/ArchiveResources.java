@@ -6,6 +6,7 @@ import io.tidemark.archive.SliceCache;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.server.config.ArchiveConfig;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -15,6 +16,8 @@ import java.util.function.Supplier;
 
 /** The stores of a node, and the memory that the archives of all its logs share. Thread-safe. */
 public final class ArchiveResources {
+  /** Includes deleted logs, whose stores a new log may use. */
+  private static final int MAX_KNOWN_STORE_COUNT = 65_536;
   private static final long MAX_SHARE_BYTES = 64 << 20;
   private static final int HEAP_DIVISOR = 8;
 
@@ -30,7 +33,7 @@ public final class ArchiveResources {
   private final long rootShareBytes;
   private final Map<String, AsyncSemaphore> uploadLimitsByRoot = new ConcurrentHashMap<>();
   private final Map<String, AsyncSemaphore> readLimitsByRoot = new ConcurrentHashMap<>();
-  private final Map<Long, KnownStore> knownStoresByLogId = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, KnownStore> knownStoresByLogId = new ConcurrentSkipListMap<>();
   private volatile LongSupplier hostIdSource = () -> 0;
   private volatile GrantSource grantSource =
       new GrantSource(() -> 0, _ -> ArchivedAccess.EMPTY, () -> ArchivedAccess.EMPTY, new AccessUploadClaims());
@@ -54,6 +57,9 @@ public final class ArchiveResources {
   /** Records the store to which a replica of this node has archived. {@code storeId} is 0 if it has none. */
   public void setStoreId(long logId, String uri, long storeId) {
     knownStoresByLogId.compute(logId, (_, _) -> storeId == 0 ? null : new KnownStore(uri, storeId));
+    if (knownStoresByLogId.size() > MAX_KNOWN_STORE_COUNT) {
+      knownStoresByLogId.pollFirstEntry();
+    }
   }
 
   /** Returns the id of the store that the oldest log on this node with {@code uri} uses. */

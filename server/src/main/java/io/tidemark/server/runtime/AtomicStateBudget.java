@@ -1,6 +1,9 @@
 package io.tidemark.server.runtime;
 
 import io.tidemark.core.consensus.StateBudget;
+import java.util.Comparator;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -10,6 +13,9 @@ final class AtomicStateBudget implements StateBudget {
   private final AtomicLong usedBytes = new AtomicLong();
   private final AtomicLong copyBytes = new AtomicLong();
   private final AtomicInteger replicaCount = new AtomicInteger();
+  /** The largest first. */
+  private final NavigableSet<Subscriber> subscribers = new ConcurrentSkipListSet<>(
+      Comparator.comparingLong(Subscriber::usedBytes).reversed().thenComparingLong(Subscriber::logId));
 
   AtomicStateBudget(long limitBytes) {
     this.limitBytes = limitBytes;
@@ -44,5 +50,17 @@ final class AtomicStateBudget implements StateBudget {
   public void addUsage(long deltaBytes, int deltaReplicaCount) {
     usedBytes.addAndGet(deltaBytes);
     replicaCount.addAndGet(deltaReplicaCount);
+    subscribers.stream().takeWhile(subscriber -> isShortage(subscriber.usedBytes())).toList().stream()
+        .filter(subscribers::remove).forEach(subscriber -> subscriber.onShortage().run());
+  }
+
+  @Override
+  public void addSubscriber(Subscriber subscriber) {
+    subscribers.add(subscriber);
+  }
+
+  @Override
+  public void removeSubscriber(Subscriber subscriber) {
+    subscribers.remove(subscriber);
   }
 }

@@ -33,7 +33,7 @@ public final class Permissions {
   public static Permission forCommand(Command command, String logName) {
     Permission admin = Permission.of(Right.ADMIN, logName);
     return switch (command) {
-      case SessionCommand.DeleteSession _,SessionCommand.ExpireSessions _ -> admin;
+      case SessionCommand.DeleteSession _ -> admin;
       case SessionCommand _ -> Permission.of(Right.APPEND, logName);
       case ConsumerCommand.RegisterConsumer register -> Permission.ofCheckpoint(logName, register.name());
       case ConsumerCommand.DeclareConsumer declare -> Permission.ofCheckpoint(logName, declare.name());

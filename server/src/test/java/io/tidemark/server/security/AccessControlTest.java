@@ -428,7 +428,6 @@ class AccessControlTest {
       case ADMIN ->
           List.of(createControl(new PolicyCommand.Trim(1)), createControl(new PolicyCommand.UpdateSettings(Map.of())),
               createControl(new SessionCommand.DeleteSession("name", "why", 0)),
-              createControl(new SessionCommand.ExpireSessions(0, "why")),
               createControl(new ConsumerCommand.EvictConsumer("reader", "why")),
               new ReplicaRequest.TrustDisk(logId, "actor", "why"),
               new ReplicaRequest.TransferLeadership(logId, 0), new NodeRequest.DeleteLog(logId, "actor", 1, 0),

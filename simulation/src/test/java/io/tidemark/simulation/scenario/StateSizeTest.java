@@ -1,7 +1,6 @@
 package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.core.consensus.ReplicaEvent;
 import io.tidemark.core.consensus.StateBudget;
@@ -19,6 +18,7 @@ import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
@@ -144,20 +144,47 @@ class StateSizeTest extends MoveScenario {
   }
 
   @Test
-  void refusesAnonymousSessionsBeyondTheBudgetUntilAnOperatorExpiresThem() {
+  void expiresUnclosedSessionsBeyondTheBudgetAndRefusesTheirRetries() {
     limitHeap();
-    long oldestId = openSession();
-    List<Response> responses = IntStream.range(0, 12).boxed()
-        .flatMap(_ -> openSessions("operator", Collections.nCopies(100, "")).stream()).toList();
+    SimulatedNode leader = cluster.awaitLeader(logId);
+    long abandonedId = openSession();
+    long runningId = openSession();
+    assertThat(cluster.awaitResult(sendBatch(leader, abandonedId, 0, 1))).isInstanceOf(SessionResponse.Appended.class);
 
-    assertThat(responses.getLast()).matches(StateSizeTest::isLimitExceeded);
-    assertThat(getBudget(nodeE).getUsedBytes()).isLessThan(getBudget(nodeE).getLimitBytes() * 5 / 4);
-    assertThat(cluster.awaitResult(sendBatch(cluster.awaitLeader(logId), oldestId, 0, 1)))
-        .isInstanceOf(SessionResponse.Appended.class);
+    for (int round = 0; round < 40; round++) {
+      producer.appendRecord();
+      assertThat(cluster.awaitResult(sendBatch(leader, runningId, round, 1)))
+          .isInstanceOf(SessionResponse.Appended.class);
+      IntStream.range(0, 40).forEach(_ -> openSession());
+      cluster.runFor(Duration.ofMillis(300));
+    }
 
-    commitCommand(new SessionCommand.ExpireSessions(100, "their producers have crashed"));
-    cluster.runFor(OBSERVATION_TIME);
-    assertThat(openSessions("operator", List.of("")).getFirst()).isInstanceOf(SessionResponse.SessionOpened.class);
+    assertThat(getBudget(nodeE).getUsedBytes()).isLessThan(getBudget(nodeE).getLimitBytes());
+    long endOffset = getCommittedLog().getCommitOffset();
+    assertThat(cluster.awaitResult(sendBatch(leader, abandonedId, 0, 1))).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.SESSION_EXPIRED));
+    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(endOffset);
+    commitCommand(new SessionCommand.OpenSession("billing"));
+    commitCommand(new ConsumerCommand.RegisterConsumer("indexer", 0, false, "", "", Optional.empty(), RecordFilter.ALL,
+        512, false));
+  }
+
+  @Test
+  void expiresTheSessionsOfIdleLogsForAnotherLog() {
+    limitHeap();
+    for (String name : List.of("first", "second")) {
+      Response.LogLocation idle = cluster.createLog(name, Map.of());
+      for (int index = 0; index < 600; index++) {
+        cluster.awaitResult(client.commitCommand(idle, new SessionCommand.OpenSession("")));
+      }
+    }
+    cluster.runFor(Duration.ofSeconds(30));
+
+    for (int round = 0; round < 20; round++) {
+      String prefix = "job-" + round + "-";
+      assertThat(openSessions("operator", IntStream.range(0, 20).mapToObj(index -> prefix + index).toList()))
+          .allMatch(SessionResponse.SessionOpened.class::isInstance);
+    }
   }
 
   @Test
@@ -195,15 +222,23 @@ class StateSizeTest extends MoveScenario {
   }
 
   @Test
-  void expectedToFailKeepsAFollowerWithASmallerHeapWithinItsBudget() {
+  void stopsOnlyTheReplicaOfAFollowerWithASmallerHeap() {
+    Response.LogLocation other = cluster.createLog("other", Map.of());
     nodeE.setResourceLimits(new ResourceLimits(HEAP_BYTES, Long.MAX_VALUE, Long.MAX_VALUE));
     restartNode(nodeE);
     cluster.runFor(OBSERVATION_TIME);
     IntStream.range(0, 20).forEach(_ -> openSessions("operator", Collections.nCopies(100, "")));
+    cluster.runFor(OBSERVATION_TIME);
 
-    StateBudget budget = getBudget(nodeE);
-    assertThatThrownBy(() -> assertThat(budget.getUsedBytes()).isLessThan(2 * budget.getLimitBytes()))
-        .isInstanceOf(AssertionError.class);
+    assertThat(getBudget(nodeE).getUsedBytes()).isLessThan(2 * getBudget(nodeE).getLimitBytes());
+    assertThat(getStatus(nodeE).state()).isEqualTo(ReplicaStatus.State.FAILED);
+    assertThat(getStatus(nodeE).waitingFor()).contains("heap");
+    producer.appendRecord();
+    cluster.awaitConvergence(other.logId());
+
+    nodeE.setResourceLimits(ResourceLimits.UNLIMITED);
+    restartNode(nodeE);
+    cluster.awaitConvergence(logId);
   }
 
   private Response commitOrRefuse(Command command) {
