@@ -23,5 +23,4 @@ has written. Only the other two look restored, so the log waits for `log trust-d
 | The pin of a restore that is killed before it creates its log | Expiring a pin that no founder has claimed, with a mark from each side | Nodes of 0.3.0 claim nothing, and a log whose nodes stay down would lose its records. That risks a loss to free space |
 | A power loss that erases every marker forks the log | Addresses or paths as the identity of a host | A copy on an isolated network has the same. Continuing the instance could delete the original's objects |
 | A grant that 0.3.0 revoked after its log stopped uploading | Omitting the grants of a manifest that is older than its cluster's others | An idle log with a valid grant has the same objects, so every idle log would lose its grants |
-| A restore to the end lacks the floor's snapshot, if that was replaced before its upload and its successor is not archived yet | Delaying the commit until it includes the successor | A backlog could then never be committed in steps |
 | No cut frees a store that is completely full | Deleting below the floor before the cut's entry is archived | The archived state then lacks both those records and the snapshot that replaces them |

@@ -7,7 +7,12 @@ not look. A retirement also releases the instance's pin on its source, which a f
 
 **Fix.** A fork of a retired instance checks all inherited objects, and pins the retired sources again.
 
-**Cost.** That fork reads the end of every inherited object. A successor's sweep that is running at that moment can still
-delete records above its floor, which the retirement had given up.
+The fork already pinned before its first read, but a sweep that had listed the pins earlier could still delete what the
+fork then found intact. A successor now announces the index up to which it deletes, and lists the pins again
+(`SweepMarks`). The fork takes the announced objects for deleted.
 
-**Test.** `ArchiveHistoryTest.backupOfARetiredDrillPinsTheOriginalAgain`, and `ArchiveRunTest`.
+**Cost.** That fork reads the end of every inherited object. A sweep of a retired instance takes one write and five more
+requests. A successor of release 0.3.0 announces nothing.
+
+**Test.** `ArchiveHistoryTest.backupOfARetiredDrillPinsTheOriginalAgain`,
+`ArchiveRestoreTest.backupOfRetiredInstanceRefersToNoDeletedObject`, and `ArchiveRunTest`.

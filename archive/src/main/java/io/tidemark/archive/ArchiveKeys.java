@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
  * padded, so that names sort in their order.
  */
 public record ArchiveKeys(String logName, String instance) {
+  /** The epoch of a fork is random, because two histories repeat each other's indexes. */
+  public static final long MIN_FORK_EPOCH = 1L << 48;
+
   private static final Pattern NUMBERED_NAME = Pattern.compile("([0-8]\\d{18})-([0-8]\\d{18})(-.*)?");
 
   /** The two numbers with which the name of an object begins. */
@@ -18,6 +21,12 @@ public record ArchiveKeys(String logName, String instance) {
 
   public static ArchiveKeys create(String logName, String clusterId, long logId, long epoch) {
     return new ArchiveKeys(logName, clusterId + "-" + logId + "-" + epoch);
+  }
+
+  /** Returns the instance that holds the object {@code key}. */
+  static ArchiveKeys parseOwner(String key) {
+    String[] segments = key.split("/", -1);
+    return new ArchiveKeys(segments[0], segments[1]);
   }
 
   /** Returns those of {@code names} that {@link #formatName} has made. */
@@ -33,6 +42,10 @@ public record ArchiveKeys(String logName, String instance) {
   /** Returns the id of the log that wrote this instance. */
   long getLogId() {
     return Long.parseLong(instance.substring(getClusterId().length() + 1, instance.lastIndexOf('-')));
+  }
+
+  long getEpoch() {
+    return Long.parseLong(instance.substring(instance.lastIndexOf('-') + 1));
   }
 
   /** Returns the id of the cluster that wrote this instance. */
@@ -68,6 +81,11 @@ public record ArchiveKeys(String logName, String instance) {
   /** Returns the directory of the {@link ManifestWriter}s that have claimed the instance before its first manifest. */
   String getWriterDirectory() {
     return getDirectory() + "writers/";
+  }
+
+  /** Returns the directory of the {@link SweepMarks} of a retired instance. */
+  String getSweepDirectory() {
+    return getDirectory() + "sweeps/";
   }
 
   /** Returns whether the cluster {@code clusterId} wrote this instance. */

@@ -123,9 +123,11 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
         .filter(snapshot -> !blobs.obtainSnapshot(snapshot)).toList();
     var restore = new PendingRestore(request.actor(), "restored from instance " + source.instance() + " of "
         + store.getUri() + " at offset " + tail.getEndOffset() + ": " + request.reason());
-    restore.prepareState(retention, roots, lostSnapshots, manifest.descriptor().logId());
-    long lostDecisionCount =
-        restore.dropDecisionPages(retention, tail, blobs.obtainPages(retention.getDecisions()), timeMillis);
+    long intactPageIndex = blobs.obtainPages(retention.getDecisions());
+    restore.replaceLostSnapshots(retention, tail, lostSnapshots,
+        Math.max(floorOffset, manifest.getRange().firstOffset()), blobs::obtainSnapshot, timeMillis);
+    restore.prepareState(retention, roots, manifest.descriptor().logId());
+    long lostDecisionCount = restore.dropDecisionPages(retention, tail, intactPageIndex, timeMillis);
     if (!changes.isEmpty()) {
       restore.updateSettings(retention, tail, changes, timeMillis);
     }

@@ -77,7 +77,24 @@ public final class GarbageCollector {
     return Retirement.findExclusive(store, source, pointKey.get(), input.timeMillis())
         .thenCompose(retirement -> retirement.isEmpty()
             ? CompletableFuture.completedFuture(null)
-            : deleteExpired(input, source, 0).thenCompose(_ -> sweepSources(input, retirement.get().pointKey())));
+            : sweepRetired(input, source, pointKey.get()).thenCompose(isExclusive -> isExclusive
+                ? sweepSources(input, retirement.get().pointKey())
+                : CompletableFuture.completedFuture(null)));
+  }
+
+  /** Completes with false if a backup of {@code source} has pinned it meanwhile. */
+  private CompletableFuture<Boolean> sweepRetired(Input input, ArchiveKeys source, String pointKey) {
+    var marks = new SweepMarks(store, source);
+    return findExpiredIndex(input).thenCompose(expiredIndex -> marks.announceSweep(expiredIndex)
+        .thenCompose(isAnnounced -> isAnnounced
+            ? Retirement.findExclusive(store, source, pointKey, input.timeMillis())
+                .thenCompose(retirement -> retirement.isEmpty()
+                    ? CompletableFuture.completedFuture(false)
+                    : marks.deleteMarksBelow(expiredIndex).thenApply(_ -> true))
+            : CompletableFuture.completedFuture(true)))
+        .thenCompose(isExclusive -> isExclusive
+            ? deleteExpired(input, source, 0).thenApply(_ -> true)
+            : CompletableFuture.completedFuture(false));
   }
 
   private CompletableFuture<Void> deleteExpired(Input input, ArchiveKeys instance, long pinnedIndex) {

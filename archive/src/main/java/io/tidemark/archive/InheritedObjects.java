@@ -2,6 +2,9 @@ package io.tidemark.archive;
 
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.protocol.model.ArchiveRange;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -11,6 +14,7 @@ public final class InheritedObjects {
   private final ArchiveTree tree;
   private final long floorOffset;
   private final long sweptOffset;
+  private final Map<ArchiveKeys, CompletableFuture<Long>> sweptIndexesByInstance = new HashMap<>();
   private long intactOffset;
   private Predicate<ArchiveRange> selectsNext;
 
@@ -52,11 +56,23 @@ public final class InheritedObjects {
     return tree.findPath(selectsNext, 1).thenCompose(path -> {
       ArchiveRange range = path.getLast().range();
       selectsNext = earlier -> earlier.lastIndex() >= range.firstIndex() - 1;
-      return SliceCache.loadSlice(tree.store(), path.getLast().slice()).thenApply(bytes -> {
-        boolean startsSegment = IndexNode.CODEC.decode(bytes).checkpoint().isPresent();
-        intactOffset = startsSegment ? range.firstOffset() : intactOffset;
-        return !startsSegment || range.firstOffset() > Math.max(floorOffset, sweptOffset);
-      });
+      return Futures.runInSequence(path, ref -> requireUnswept(ref.slice().key()))
+          .thenCompose(_ -> SliceCache.loadSlice(tree.store(), path.getLast().slice())).thenApply(bytes -> {
+            boolean startsSegment = IndexNode.CODEC.decode(bytes).checkpoint().isPresent();
+            intactOffset = startsSegment ? range.firstOffset() : intactOffset;
+            return !startsSegment || range.firstOffset() > Math.max(floorOffset, sweptOffset);
+          });
     });
+  }
+
+  /** An object counts as missing once a sweep has announced its deletion. */
+  private CompletableFuture<Void> requireUnswept(String key) {
+    return sweptIndexesByInstance.computeIfAbsent(ArchiveKeys.parseOwner(key),
+        owner -> new SweepMarks(tree.store(), owner).findSweptIndex()).thenAccept(sweptIndex -> {
+          if (ArchiveKeys.parseNames(List.of(key.substring(key.lastIndexOf('/') + 1))).getFirst()
+              .first() <= sweptIndex) {
+            throw new ArchiveException(ArchiveException.Kind.MISSING, tree.store().getUri(), key, "a sweep deletes it");
+          }
+        });
   }
 }

@@ -71,12 +71,14 @@ public final class InstanceSelector {
 
   /** Returns the only candidate that is archived under exactly {@code logName}. */
   public Manifest selectManifest(String logName) {
-    return requireOne(logName, omitReplaced(listManifests(logName)), listAllManifests(logName));
+    List<Manifest> manifests = listManifests(logName);
+    return requireOne(logName, addAbandoned(omitReplaced(manifests), manifests), listAllManifests(logName));
   }
 
   /** Returns the manifest of an unpartitioned log, or those of all partitions, whose log ids are consecutive. */
   public List<Manifest> selectPartitions(String logName) {
-    Manifest first = requireOne(logName, listCandidates(logName),
+    List<Manifest> manifests = listFirstNames(logName).flatMap(name -> listManifests(name).stream()).toList();
+    Manifest first = requireOne(logName, addAbandoned(omitReplaced(manifests), manifests),
         listFirstNames(logName).flatMap(name -> listAllManifests(name).stream()).toList());
     return Stream.concat(Stream.of(first), IntStream.range(1, first.descriptor().partitionCount())
         .mapToObj(index -> selectPartition(first, Partitions.formatName(logName, index), index))).toList();
@@ -158,7 +160,7 @@ public final class InstanceSelector {
         && isReplaced(first, listAllManifests(first.keys().logName()))) {
       return requireOne(name, all, all);
     }
-    List<Manifest> candidates = omitReplaced(all);
+    List<Manifest> candidates = addAbandoned(omitReplaced(all), all);
     return requireOne(name, candidates.size() == 1 || selectors.isEmpty() ? candidates
         : candidates.stream().filter(manifest -> getSiteName(manifest).equals(getSiteName(first))
             || selectors.contains(getSiteName(manifest))).toList(),
@@ -175,6 +177,22 @@ public final class InstanceSelector {
     return manifests.stream().anyMatch(this::isNamed)
         ? manifests.stream().filter(this::isNamed).toList()
         : manifests.stream().filter(manifest -> !isReplaced(manifest, manifests)).toList();
+  }
+
+  /**
+   * Adds the instances with records that a log has replaced by starting again without any entry, as after
+   * {@code log trust-disks} on empty disks. Unlike a restored backup, that is no choice between two histories.
+   */
+  private List<Manifest> addAbandoned(List<Manifest> candidates, List<Manifest> manifests) {
+    if (candidates.stream().anyMatch(this::isNamed)) {
+      return candidates;
+    }
+    List<ManifestWriter.ManifestId> abandonedIds = manifests.stream().filter(Manifest::isForkWithoutSource)
+        .flatMap(fork -> fork.listReplaced().stream()).toList();
+    return manifests.stream().filter(manifest -> candidates.contains(manifest)
+        || abandonedIds.contains(manifest.getId()) && manifest.getRange().endOffset() > manifest.floorOffset()
+            && manifests.stream().noneMatch(other -> reader.isRestoredFromEnd(other, manifest)))
+        .toList();
   }
 
   private boolean isReplaced(Manifest manifest, List<Manifest> others) {

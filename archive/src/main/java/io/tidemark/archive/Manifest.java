@@ -80,6 +80,12 @@ public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveR
     return new ManifestWriter.ManifestId(keys.instance(), getRange().lastIndex(), timeMillis);
   }
 
+  /** Returns whether the log had archived nothing when it left another instance for this one. */
+  boolean isForkWithoutSource() {
+    return keys.getEpoch() >= ArchiveKeys.MIN_FORK_EPOCH
+        && writer.filter(known -> known.pinKey().isEmpty()).isPresent();
+  }
+
   public List<ManifestWriter.ManifestId> listReplaced() {
     return writer.map(ManifestWriter::replaced).orElse(List.of());
   }

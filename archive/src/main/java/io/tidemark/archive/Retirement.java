@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * An operator's statement that an instance will never run again. The only log that was restored from it then deletes
@@ -24,6 +25,15 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
   public static CompletableFuture<Boolean> isRetired(ObjectStore store, ArchiveKeys keys) {
     return ArchiveException.recoverMissing(store.readObject(keys.getRetirementKey(), 0, 1))
         .thenApply(Optional::isPresent);
+  }
+
+  /** Returns {@code keys} and its sources, up to the first that is not retired. Their pins may have been released. */
+  public static CompletableFuture<List<ArchiveKeys>> listReleasedSources(ObjectStore store, ArchiveKeys keys) {
+    return ArchiveException.recoverMissing(SealedObjects.readValue(store, keys.getRetirementKey(), CODEC))
+        .thenCompose(found -> found.flatMap(Retirement::pointKey).flatMap(RestorePoint::parseSource)
+            .map(source -> listReleasedSources(store, source))
+            .orElseGet(() -> CompletableFuture.completedFuture(List.of())))
+        .thenApply(sources -> Stream.concat(Stream.of(keys), sources.stream()).toList());
   }
 
   /** Returns the highest floor of the retired instances of {@code logName} that began at {@code firstOffset}, or 0. */

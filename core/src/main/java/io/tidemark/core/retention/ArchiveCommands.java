@@ -11,6 +11,7 @@ import io.tidemark.protocol.model.ArchiveEndMark;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,11 +52,17 @@ record ArchiveCommands(RetentionData data, EntryHeader entry) {
     }
     ArchiveRange last = roots.getLast().range();
     boolean isFloorArchived = archive.pendingFloor().index() <= last.lastIndex();
+    List<SnapshotInfo> snapshots = List.of();
+    long coveredOffset = data.floorOffset;
+    if (data.formatVersion >= FormatVersion.V4) {
+      snapshots = ArchivedSnapshots.mergeSnapshots(data, archive, command.snapshotIds());
+      coveredOffset = ArchivedSnapshots.computeCoveredOffset(data, snapshots, archive.pendingFloor().offset());
+    }
     data.archive = Optional.of(new ArchiveState(archive.epoch(), new ArchivedPoint(last.lastIndex(), last.endOffset()),
         roots, archive.localFloorOffset(), isFloorArchived ? archive.pendingFloor().offset() : archive.expiredOffset(),
-        isFloorArchived ? new ArchivedPoint(entry.index(), data.floorOffset) : archive.pendingFloor(),
+        isFloorArchived ? new ArchivedPoint(entry.index(), coveredOffset) : archive.pendingFloor(),
         command.snapshotIds(), command.nextPageIndex(), "", entry.index(), archive.storeId(), command.closes(),
-        archive.pinKey(), archive.missingEndOffset()));
+        archive.pinKey(), archive.missingEndOffset(), snapshots));
     return Response.DONE;
   }
 

@@ -19,19 +19,37 @@ public record PendingRestore(String actor, String reason) {
   private static final int MAX_LISTED_CONSUMER_COUNT = 10;
 
   /**
+   * Replaces {@code lostSnapshots} by the last archived ones, and undoes a cut that only a lost one permitted. It
+   * precedes {@link #prepareState}.
+   *
+   * @param minOffset the archive may lack the records below it
+   * @param isIntact tells whether the archive has a stored snapshot
+   */
+  public void replaceLostSnapshots(RetentionState state, LogTail tail, List<SnapshotInfo> lostSnapshots,
+      long minOffset, Predicate<SnapshotInfo> isIntact, long timeMillis) {
+    RetentionData data = state.getData();
+    long cutOffset = data.floorOffset;
+    ArchivedSnapshots.replaceLostSnapshots(data, lostSnapshots, minOffset, isIntact);
+    if (data.floorOffset < cutOffset) {
+      new DecisionWriter(data, EntryHeader.createAfter(tail, timeMillis), actor).addDecision(
+          Decision.Type.POLICY_CHANGE, data.getLogName(), "the archive lacks the snapshot that permitted the cut to "
+              + "offset " + cutOffset + ", so the log is restored with the earlier floor " + data.floorOffset);
+    }
+  }
+
+  /**
    * Turns the state after the entries under {@code roots} into the one with which the new log starts.
    *
    * @param sourceLogId the log whose archive is restored, which may itself have inherited those entries
    */
-  public void prepareState(RetentionState state, List<ArchiveRef> roots, List<SnapshotInfo> lostSnapshots,
-      long sourceLogId) {
+  public void prepareState(RetentionState state, List<ArchiveRef> roots, long sourceLogId) {
     RetentionData data = state.getData();
     List<Long> logIds = Stream.concat(data.formerLogIds.stream(), Stream.of(data.descriptor.logId(), sourceLogId))
         .distinct().toList();
     data.formerLogIds = List.copyOf(logIds.subList(Math.max(0, logIds.size() - MAX_FORMER_LOG_COUNT), logIds.size()));
     data.pendingRestore = Optional.of(this);
-    data.archive = Optional.of(ArchiveState.createRestored(roots, data.floorOffset));
-    data.snapshots.removeSnapshots(lostSnapshots);
+    data.archive = Optional.of(ArchiveState.createRestored(roots, data.floorOffset,
+        data.archive.map(ArchiveState::archivedSnapshots).orElse(List.of())));
     data.fencingToken = 0;
     data.extraUploadBytes = 0;
     data.canGrow = false;

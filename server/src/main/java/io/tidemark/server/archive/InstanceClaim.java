@@ -35,8 +35,6 @@ import org.slf4j.LoggerFactory;
 final class InstanceClaim {
   private static final Logger LOGGER = LoggerFactory.getLogger(InstanceClaim.class);
 
-  /** The epoch of a fork is random, because two histories repeat each other's indexes. */
-  private static final long MIN_FORK_EPOCH = 1L << 48;
   private static final long MAX_FORK_EPOCH = 1L << 53;
 
   /** The coordinator's way to commit a command within its term. */
@@ -109,7 +107,7 @@ final class InstanceClaim {
       return;
     }
     ArchiveState state = getState();
-    long epoch = archive.random().nextLong(MIN_FORK_EPOCH, MAX_FORK_EPOCH);
+    long epoch = archive.random().nextLong(ArchiveKeys.MIN_FORK_EPOCH, MAX_FORK_EPOCH);
     // A deposed leader also finds a manifest that it does not know, so nothing is stored before the commit.
     proposer.proposeCommit(new LeaderCommand.ForkArchive(state.epoch(), state.archived().index(), epoch,
         state.roots().isEmpty() ? "" : Pins.formatKey(keys, state.roots(), epoch)), () -> {});
@@ -248,21 +246,22 @@ final class InstanceClaim {
 
   private void reconcileFloor(List<Manifest> others) {
     ArchiveKeys source = getSource(getState().pinKey());
-    runOnTree(tree -> Retirement.isRetired(tree.store(), source), isRetired -> findDeletedRecords(others, isRetired),
+    runOnTree(tree -> Retirement.isRetired(tree.store(), source),
+        isRetired -> runOnTree(tree -> Retirement.listReleasedSources(tree.store(), source),
+            sources -> findDeletedRecords(others, sources, isRetired), onFailure),
         onFailure);
   }
 
-  private void findDeletedRecords(List<Manifest> others, boolean isRetired) {
+  private void findDeletedRecords(List<Manifest> others, List<ArchiveKeys> sources, boolean isRetired) {
     long firstOffset = replica.getState().getFirstOffset();
     List<Manifest> related = others.stream().filter(other -> other.descriptor().firstOffset() == firstOffset).toList();
-    ArchiveKeys source = getSource(getState().pinKey());
 
     // A successor deletes the objects of a retired instance by its own indexes, so its floor does not limit them.
     long highestFloorOffset = isRetired ? Long.MAX_VALUE
         : related.stream().mapToLong(Manifest::floorOffset).max().orElse(firstOffset);
     // A sweep may have listed the pins before this fork's was stored, unless it was one of this log's hosts.
     long sweptOffset =
-        related.stream().filter(other -> maySweep(other, source, isRetired) && !hosts.includesWriterOf(other))
+        related.stream().filter(other -> maySweep(other, sources, isRetired) && !hosts.includesWriterOf(other))
             .mapToLong(Manifest::floorOffset).max().orElse(0);
     long floorOffset = archive.getView().getReadableOffset();
     runOnTree(tree -> Retirement.findHighestFloor(tree.store(), keys.logName(), firstOffset).thenCompose(
@@ -271,13 +270,11 @@ final class InstanceClaim {
         found -> found.ifPresentOrElse(this::skipDeletedRecords, onClaimed), onFailure);
   }
 
-  /** Only a retirement lets a successor delete the objects of {@code source}, or releases those that it inherited. */
-  private boolean maySweep(Manifest other, ArchiveKeys source, boolean isRetired) {
+  /** Only a retirement lets a successor delete the objects of the first of {@code sources}, or releases the others. */
+  private static boolean maySweep(Manifest other, List<ArchiveKeys> sources, boolean isRetired) {
     String forkPinKey = other.writer().map(ManifestWriter::pinKey).orElse("");
     String pinKey = forkPinKey.isEmpty() ? other.descriptor().initialSettings().archiveOrigin() : forkPinKey;
-    return other.keys().equals(source) || isRetired && (pinKey.startsWith(source.getRestoreDirectory())
-        || getState().roots().stream()
-            .anyMatch(root -> root.slice().key().startsWith(other.keys().getEntryDirectory())));
+    return sources.contains(other.keys()) || isRetired && pinKey.startsWith(sources.getFirst().getRestoreDirectory());
   }
 
   private static ArchiveKeys getSource(String pinKey) {

@@ -8,7 +8,6 @@ import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.RestorePoint;
 import io.tidemark.archive.Retirement;
-import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.RetentionState;
@@ -22,9 +21,6 @@ import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
-import io.tidemark.storage.io.FileOperations;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -336,35 +332,10 @@ class ArchiveRestoreTest extends ArchiveScenario {
     assertThatThrownBy(() -> prepareRestore(3)).hasMessageContainingAll("offset 3", "no snapshot", "floor 1");
   }
 
-  /** A known issue: a backlog is committed in steps, and the first contains the cut but neither snapshot. */
-  @Test
-  void expectedToFailRestoredFloorHasSnapshotAlthoughItWasReplacedBeforeItsUpload() {
-    startWithLog(1);
-    commitCommand(log,
-        new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "required", "snapshots-per-kind", "1")));
-    appendAndArchive("a", 2);
-    cluster.getObjectStore().refuseRequests((_, key) -> key.contains("/snapshots/"));
-    awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[1000]));
-    trimAndSweep(1);
-    // Each record fills a segment, and one commit covers at most 16 segments.
-    for (int index = 0; index < 20; index++) {
-      appendValue(log, "b".repeat(20_000));
-    }
-    awaitResult(cluster.client.uploadSnapshot(log, 1, "ledger", new byte[2000]));
-    cluster.runFor(TIMEOUT);
-    cluster.getNode(1).kill();
-
-    ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
-
-    assertThat(createReader().selectManifest(LOG_NAME, "").floorOffset()).isOne();
-    assertThat(listKeys("/snapshots/")).isEmpty();
-    assertThatThrownBy(() -> assertThat(restore.lostSnapshots()).isEmpty()).isInstanceOf(AssertionError.class);
-  }
-
-  /** A known issue: the backup verifies its objects before the successor's pending deletions take effect. */
+  /** The backup verifies its objects before the successor's pending deletions take effect. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void expectedToFailDuringSweepBackupOfRetiredInstanceRefersToNoDeletedObject(boolean isSweepRunning) {
+  void backupOfRetiredInstanceRefersToNoDeletedObject(boolean isSweepRunning) {
     startWithLog(1);
     appendAndArchive("a", 2);
     ArchiveKeys retiredKeys = createReader().selectManifest(LOG_NAME, "").keys();
@@ -402,12 +373,7 @@ class ArchiveRestoreTest extends ArchiveScenario {
 
     String instance = createReader().listManifests(LOG_NAME).stream().map(Manifest::keys)
         .filter(keys -> !keys.equals(successorKeys)).findFirst().orElseThrow().instance();
-    if (isSweepRunning) {
-      assertThatThrownBy(() -> readArchive(instance)).isInstanceOfSatisfying(ArchiveException.class,
-          exception -> assertThat(ArchiveException.hasKind(exception, ArchiveException.Kind.MISSING)).isTrue());
-    } else {
-      assertThat(readArchive(instance)).endsWith("c0");
-    }
+    assertThat(readArchive(instance)).endsWith("c0").isEqualTo(readFromFloor());
   }
 
   /** Replaces the log by a restored one, whose replicas cannot read their restore point. */
@@ -418,14 +384,6 @@ class ArchiveRestoreTest extends ArchiveScenario {
     var _ = startRestoredLog(restore);
     cluster.runFor(Duration.ofSeconds(30));
     log = resolveLog(LOG_NAME);
-  }
-
-  private void deleteReplicaFiles(SimulatedNode node) {
-    try {
-      FileOperations.deleteAtomically(node.getFileSystem(), node.getReplicaPath(log.logId()));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /** Gives the pin the name that release 0.3.0 chose: the index of the last restored entry. */

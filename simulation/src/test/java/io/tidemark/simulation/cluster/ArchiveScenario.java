@@ -14,6 +14,9 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
+import io.tidemark.storage.io.FileOperations;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -101,6 +104,14 @@ abstract class ArchiveScenario extends RestoreScenario {
 
   List<String> listKeys(String infix) {
     return cluster.getObjectStore().getObjects().keySet().stream().filter(key -> key.contains(infix)).toList();
+  }
+
+  void deleteReplicaFiles(SimulatedNode node) {
+    try {
+      FileOperations.deleteAtomically(node.getFileSystem(), node.getReplicaPath(log.logId()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   void backUpAllNodes() {
