@@ -5,12 +5,16 @@ eviction. An unregistration with an old token removed a consumer that had since 
 
 **Cause.** The token of a whole log is that of partition 0, and the other partitions got no precondition, or one with the epoch that had just been read.
 
-**Fix.** A token for the whole log has a digest of the consumer's states in the later partitions. A token of partition 0 is refused where a later partition has an eviction or a
-rewind that it cannot vouch for. Those partitions are changed first, so that a repetition stays valid.
+**Fix.** A token for the whole log has a digest of 32 bits for each later partition, from the consumer's read epoch and its eviction there. Only the partitions that a request has yet to
+change are compared, so a repetition stays valid. A token without digests is valid for a later partition only while the consumer is as it was first registered, which the partition reports.
+The same check completes the registration of one evicted shard in a later partition, which was always refused.
 
-**Failed attempt.** The refusals alone. A second test showed that an opening in a later partition then outdates no token.
+**Failed attempts.** Refusing only for a rewind or an eviction missed openings. One sum over all partitions could not verify a part of them: after an interrupted removal the token counted as one
+of partition 0, and an interrupted registration needed a new one. Committing once in partition 0 was rejected, since an opening between that commit and the removal would still be lost.
 
-**Cost.** The token of a whole log needs every partition's majority, and release 0.3.0 cannot parse it. One digest cannot verify a part of the partitions, which a third test showed: after an
-interrupted removal the token counts as one of partition 0, and an interrupted registration needs a new one. Both are open.
+**Rolling upgrade.** Release 0.3.0 cannot parse the digests. A partition therefore reports nothing before the cluster has format 4, and tokens then have the form and the meaning of that release.
 
-**Test.** The tests of removals and registrations with tokens in `PartitionedClientTest`.
+**Cost.** The token of a whole log needs every partition's majority, and has 22 KB for 4,096 partitions, so the HTTP request line may have 24 KiB. A program that unregisters a whole log's consumer with the token of
+a read of partition 0 must take it from `position-token?consumer=` instead.
+
+**Test.** The tests of removals and registrations with tokens in `PartitionedClientTest`; `PreconditionsTest.describesTheChangesOfAConsumerOnlyInAClusterOfFormat4`.

@@ -39,8 +39,6 @@ final class PartitionCommands {
   private static final Set<ErrorCode> ABSENT_CONSUMER_CODES = Set.of(ErrorCode.UNKNOWN_CONSUMER, ErrorCode.UNKNOWN_LOG);
   private static final Map<String, String> ARCHIVE_REMOVAL = Map.of("archive-uri", "");
 
-  private record PartitionStart(Response.LogLocation partition, ConsumerResponse.StartPoint start) {}
-
   private final BlockingClient client;
   private final List<Response.LogLocation> partitions;
   private final Response.LogLocation first;
@@ -142,46 +140,20 @@ final class PartitionCommands {
         "consumer " + Names.quote(name) + " is already registered on every partition of log " + quoteLogName());
   }
 
-  /**
-   * A position token vouches for the evictions in later partitions if it names them. One of partition 0 alone must
-   * name an eviction there, and stays valid for a repetition because the others are changed first.
-   */
+  /** The floor and the end move while a request is delayed, so its token must name each eviction that it undoes. */
   private void registerEvicted(ConsumerCommand.RegisterConsumer registration, Queue<Response.LogLocation> changed) {
-    PositionToken token = findCheckedToken().orElse(null);
-    if (token == null || registration.fromOffset() >= 0) {
-      return;
-    }
-    List<PartitionStart> starts = findLaterStarts(registration.name());
-    List<PartitionStart> evicted = starts.stream().filter(found -> isEvicted(found.start())).toList();
-    if (!evicted.isEmpty() && findFirstStart(registration.name(), token)
-        .filter(start -> token.findLaterPartitions().isPresent() ? namesStarts(token, starts) : isEvicted(start))
-        .isEmpty()) {
-      throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(registration.name())
-          + " is evicted in partition " + Names.quote(evicted.get(0).partition().name()) + ", and the request names no "
-          + "epoch of that eviction; check its state, and give the position token that is issued for it now");
-    }
-    commitUnlessChanged(evicted, registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
-  }
-
-  private static boolean isEvicted(ConsumerResponse.StartPoint start) {
-    return start.consumer().filter(consumer -> consumer.state() != ConsumerInfo.State.REGISTERED).isPresent();
+    findCheckedToken().filter(unused -> registration.fromOffset() < 0)
+        .ifPresent(token -> commitUnlessChanged(queryStates(registration.name()).verifyEvictions(token), registration,
+            Set.of(ErrorCode.CONSUMER_EXISTS), changed));
   }
 
   void unregisterConsumer(String name) {
     Command removal = new ConsumerCommand.UnregisterConsumer(name);
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     try {
-      // A position token is that of partition 0, and an outdated one must change no partition. While it is current,
-      // partition 0 is changed last, so that it stays valid for a repetition.
-      Optional<PositionToken> token = findCheckedToken();
-      if (token.isEmpty() || others.isEmpty()) {
-        commitEach(others, removal, ABSENT_CONSUMER_CODES, changed);
-      } else if (!unregisterFromOthers(name, token.get(), changed)) {
-        client.commitCommand(first, removal, Response.Done.class);
-        changed.add(first);
-        commitEach(others, removal, ABSENT_CONSUMER_CODES, changed);
-        return;
-      }
+      findCheckedToken().filter(unused -> !others.isEmpty()).ifPresentOrElse(
+          token -> commitUnlessChanged(queryStates(name).verifyRemoval(token), removal, ABSENT_CONSUMER_CODES, changed),
+          () -> commitEach(others, removal, ABSENT_CONSUMER_CODES, changed));
       if (changed.isEmpty()) {
         client.commitCommand(first, removal, Response.Done.class);
       } else {
@@ -192,65 +164,23 @@ final class PartitionCommands {
     }
   }
 
-  /** Returns false, and changes nothing, unless {@code token} names the consumer that partition 0 has. */
-  private boolean unregisterFromOthers(String name, PositionToken token, Queue<Response.LogLocation> changed) {
-    List<PartitionStart> starts = findLaterStarts(name);
-    Optional<ConsumerResponse.StartPoint> firstStart = findFirstStart(name, token);
-    if (firstStart.isEmpty()) {
-      return false;
-    }
-    // An interrupted removal has left fewer partitions, for which the token is like one of partition 0.
-    boolean isComparable =
-        token.findLaterPartitions().filter(named -> named.count() <= describeStarts(starts).count()).isPresent();
-    if (isComparable ? !namesStarts(token, starts)
-        : starts.stream().anyMatch(found -> found.start().rewindEndOffset() > 0 && !isEvicted(found.start()))) {
-      throw TidemarkException.of(ErrorCode.CONSUMER_FENCED, "consumer " + Names.quote(name) + " was rewound, opened or "
-          + "registered again in a partition that the position token does not show; check its state, and give the "
-          + "token that is issued for it and the whole log " + quoteLogName());
-    }
-    commitUnlessChanged(starts, new ConsumerCommand.UnregisterConsumer(name), ABSENT_CONSUMER_CODES, changed);
-    return true;
-  }
-
   /** Returns the {@code token} of partition 0, extended by the state of the consumer in the others. */
   PositionToken addLaterPartitions(PositionToken token, String name) {
-    return token.withLaterPartitions(describeStarts(findLaterStarts(name)));
-  }
-
-  private static boolean namesStarts(PositionToken token, List<PartitionStart> starts) {
-    return token.findLaterPartitions().equals(Optional.of(describeStarts(starts)));
-  }
-
-  /** A read epoch is a hash that includes its partition's id, so their sum changes with any of them. */
-  private static PositionToken.LaterPartitions describeStarts(List<PartitionStart> starts) {
-    List<ConsumerResponse.StartPoint> present =
-        starts.stream().map(PartitionStart::start).filter(start -> start.consumer().isPresent()).toList();
-    return new PositionToken.LaterPartitions(present.size(),
-        present.stream().mapToLong(start -> isEvicted(start) ? -start.readEpoch() : start.readEpoch()).sum());
+    return queryStates(name).extendToken(token);
   }
 
   private Optional<PositionToken> findCheckedToken() {
     return client.token.filter(token -> !token.equals(PositionToken.ANY));
   }
 
-  private List<PartitionStart> findLaterStarts(String name) {
-    return client.await(ConcurrentCalls.callEach(others,
-        partition -> client.async.queryLog(partition, new Query.FindStart(name), client.timeout)
-            .thenApply(response -> new PartitionStart(partition,
-                Failures.castResponse(response, ConsumerResponse.StartPoint.class)))));
-  }
-
-  /** Returns empty unless {@code token} names the consumer that partition 0 has. */
-  private Optional<ConsumerResponse.StartPoint> findFirstStart(String name, PositionToken token) {
-    long epoch = token.getConsumerEpoch();
-    return Optional.of(client.queryLog(first, new Query.FindStart(name), ConsumerResponse.StartPoint.class)).filter(
-        start -> start.consumer().filter(found -> epoch == found.epoch() || epoch == start.readEpoch()).isPresent());
+  private PartitionStates queryStates(String name) {
+    return PartitionStates.queryStates(client, partitions, name);
   }
 
   /** Each command names the epoch of its start, so that a delayed one spares a later state of the consumer. */
-  private void commitUnlessChanged(List<PartitionStart> starts, Command command, Set<ErrorCode> unchangedCodes,
+  private void commitUnlessChanged(List<PartitionStates.State> states, Command command, Set<ErrorCode> unchangedCodes,
       Queue<Response.LogLocation> changed) {
-    client.await(ConcurrentCalls.callEach(starts,
+    client.await(ConcurrentCalls.callEach(states,
         found -> recordChange(found.partition(), client.async.commitCommand(found.partition(), command,
             Optional.of(Precondition.ofConsumerEpoch(found.start().readEpoch())), client.timeout), unchangedCodes,
             changed)));

@@ -2,12 +2,17 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.Precondition;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.Base64;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,21 +29,18 @@ public final class PositionToken {
 
   private static final Pattern TEXT =
       Pattern.compile("(\\d{1,18})-([0-9a-f]{16})(?:-([0-9a-f]{1,15})-([0-9a-f]{1,15}))?"
-          + "(?:-p(\\d{1,4})-([0-9a-f]{16}))?");
-
-  /** The {@code count} partitions after the first that had the consumer, and a digest of its states there. */
-  record LaterPartitions(int count, long digest) {}
+          + "(?:-p([\\w-]{6,}))?");
 
   private final OptionalLong logId;
   private final Precondition precondition;
-  private final Optional<LaterPartitions> laterPartitions;
+  private final List<Integer> partitionDigests;
 
   private PositionToken(OptionalLong logId, Precondition precondition) {
-    this(logId, precondition, Optional.empty());
+    this(logId, precondition, List.of());
   }
 
-  private PositionToken(OptionalLong logId, Precondition precondition, Optional<LaterPartitions> laterPartitions) {
-    this.laterPartitions = laterPartitions;
+  private PositionToken(OptionalLong logId, Precondition precondition, List<Integer> partitionDigests) {
+    this.partitionDigests = partitionDigests;
     this.logId = logId;
     this.precondition = precondition;
   }
@@ -55,7 +57,8 @@ public final class PositionToken {
   /** Parses the text of a token that a log has issued, or a result of {@link LogReader#getHistory()}. */
   public static PositionToken parse(String text) {
     Matcher matcher = TEXT.matcher(text.strip());
-    if (!matcher.matches()) {
+    // Base64 has 6 bits per character, and fills up the last one.
+    if (!matcher.matches() || matcher.group(5) != null && matcher.group(5).length() * 6 % Integer.SIZE >= 6) {
       throw new IllegalArgumentException(
           Names.quote(text) + " is not a position token; pass the one that a read returned, unchanged");
     }
@@ -63,8 +66,9 @@ public final class PositionToken {
         new PositionToken(Long.parseLong(matcher.group(1)), HexFormat.fromHexDigitsToLong(matcher.group(2)),
             HexFormat.fromHexDigitsToLong(Objects.requireNonNullElse(matcher.group(3), "0")),
             Optional.ofNullable(matcher.group(4)).map(HexFormat::fromHexDigitsToLong));
-    return matcher.group(5) == null ? token : token.withLaterPartitions(
-        new LaterPartitions(Integer.parseInt(matcher.group(5)), HexFormat.fromHexDigitsToLong(matcher.group(6))));
+    IntBuffer digests =
+        ByteBuffer.wrap(Base64.getUrlDecoder().decode(Objects.requireNonNullElse(matcher.group(5), ""))).asIntBuffer();
+    return token.withPartitionDigests(IntStream.range(0, digests.limit()).mapToObj(digests::get).toList());
   }
 
   /** Returns the id of the log that issued the token. */
@@ -85,13 +89,13 @@ public final class PositionToken {
     return precondition;
   }
 
-  /** Returns empty unless the token was issued for a consumer of a whole partitioned log. */
-  Optional<LaterPartitions> findLaterPartitions() {
-    return laterPartitions;
+  /** Returns the digest of {@link PartitionStates} for each partition after the first, or none. */
+  List<Integer> getPartitionDigests() {
+    return partitionDigests;
   }
 
-  PositionToken withLaterPartitions(LaterPartitions partitions) {
-    return new PositionToken(logId, precondition, Optional.of(partitions));
+  PositionToken withPartitionDigests(List<Integer> digests) {
+    return new PositionToken(logId, precondition, digests);
   }
 
   boolean matchesLog(long otherLogId) {
@@ -112,12 +116,12 @@ public final class PositionToken {
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof PositionToken token && logId.equals(token.logId) && precondition.equals(token.precondition)
-        && laterPartitions.equals(token.laterPartitions);
+        && partitionDigests.equals(token.partitionDigests);
   }
 
   @Override
   public int hashCode() {
-    return Objects.hash(logId, precondition, laterPartitions);
+    return Objects.hash(logId, precondition, partitionDigests);
   }
 
   @Override
@@ -127,7 +131,12 @@ public final class PositionToken {
     }
     return formatHistory() + precondition.settingsEpoch()
         .map(epoch -> "-" + Long.toHexString(getConsumerEpoch()) + "-" + Long.toHexString(epoch)).orElse("")
-        + laterPartitions.map(found -> "-p" + found.count() + "-" + HexFormat.of().toHexDigits(found.digest()))
-            .orElse("");
+        + (partitionDigests.isEmpty() ? "" : "-p" + formatDigests());
+  }
+
+  private String formatDigests() {
+    ByteBuffer bytes = ByteBuffer.allocate(partitionDigests.size() * Integer.BYTES);
+    partitionDigests.forEach(bytes::putInt);
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(bytes.array());
   }
 }

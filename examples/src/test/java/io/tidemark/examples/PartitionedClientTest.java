@@ -177,7 +177,7 @@ class PartitionedClientTest {
     PositionToken staleToken = cluster.admin.getPositionToken("removed", "billing");
     cluster.client.openConsumer("removed:0", "billing").close();
     assertThatThrownBy(() -> cluster.client.getAdmin(staleToken).unregisterConsumer("removed", "billing"))
-        .hasMessageContaining("was opened");
+        .hasMessageContaining("opened or registered again in partition 'removed:0'");
     assertThat(cluster.admin.listConsumers("removed:1")).hasSize(1);
 
     cluster.client.getAdmin(cluster.admin.getPositionToken("removed", "billing")).unregisterConsumer("removed",
@@ -220,15 +220,16 @@ class PartitionedClientTest {
     assertThat(List.of("opened:0", "opened:1")).allMatch(name -> cluster.admin.listConsumers(name).isEmpty());
   }
 
-  /** A known issue: that token says nothing about partition 1. */
   @Test
-  void expectedToFailRemovalWithATokenOfPartitionZeroSparesAnOpeningOfAnother() {
+  void removalWithATokenOfPartitionZeroSparesAnOpeningOfAnother() {
     cluster.admin.createPartitionedLog("unnoticed", 2, SETTINGS);
     cluster.admin.registerConsumer("unnoticed", ConsumerRegistration.fromFloor("billing"));
     TidemarkAdmin conditional = cluster.client.getAdmin(cluster.admin.getPositionToken("unnoticed:0", "billing"));
     cluster.client.openConsumer("unnoticed:1", "billing").close();
 
-    assertThatCode(() -> conditional.unregisterConsumer("unnoticed", "billing")).doesNotThrowAnyException();
+    assertThatThrownBy(() -> conditional.unregisterConsumer("unnoticed", "billing"))
+        .hasMessageContaining("in partition 'unnoticed:1'");
+    assertThat(List.of("unnoticed:0", "unnoticed:1")).noneMatch(name -> cluster.admin.listConsumers(name).isEmpty());
   }
 
   @Test
@@ -260,24 +261,70 @@ class PartitionedClientTest {
         .hasMessageContaining("is evicted");
   }
 
-  /** A known issue: one digest cannot verify a part of the partitions. */
   @Test
-  void expectedToFailInterruptedRegistrationCompletesWithItsToken() {
+  void interruptedRegistrationCompletesWithItsToken() {
     TidemarkAdmin conditional = createConditionalAdmin("resumed", List.of(1, 2));
     cluster.admin.registerConsumer("resumed:2", ConsumerRegistration.fromEnd("billing"));
+    List.of("resumed:0", "resumed:2").forEach(name -> cluster.client.openConsumer(name, "billing").close());
 
-    assertThatThrownBy(() -> conditional.registerConsumer("resumed", ConsumerRegistration.fromEnd("billing")))
-        .hasMessageContaining("is evicted");
+    conditional.registerConsumer("resumed", ConsumerRegistration.fromEnd("billing"));
+
+    assertThat(cluster.admin.listConsumers("resumed:1").get(0).state()).isEqualTo(ConsumerInfo.State.REGISTERED);
   }
 
-  /** A known issue, with the same cause. */
   @Test
-  void expectedToFailRepeatedRemovalSparesALaterOpening() {
-    TidemarkAdmin conditional = createConditionalAdmin("repeated", List.of());
-    cluster.admin.unregisterConsumer("repeated:2", "billing");
-    cluster.client.openConsumer("repeated:1", "billing").close();
+  void repeatedRegistrationSparesASecondEviction() {
+    TidemarkAdmin conditional = createConditionalAdmin("twice", List.of(1, 2));
+    cluster.admin.registerConsumer("twice:2", ConsumerRegistration.fromEnd("billing"));
+    cluster.admin.evictConsumer("twice:2", "billing", "test");
 
-    assertThatCode(() -> conditional.unregisterConsumer("repeated", "billing")).doesNotThrowAnyException();
+    assertThatThrownBy(() -> conditional.registerConsumer("twice", ConsumerRegistration.fromEnd("billing")))
+        .hasMessageContaining("is evicted in partition 'twice:2'");
+    assertThat(cluster.admin.listConsumers("twice:1").get(0).state()).isEqualTo(ConsumerInfo.State.EVICTED);
+  }
+
+  @Test
+  void registrationWithATokenCompletesOneEvictedShardOfALaterPartition() {
+    ConsumerRegistration registration = ConsumerRegistration.fromFloor("billing").withShardCount(2);
+    cluster.admin.createPartitionedLog("shard", 2, SETTINGS);
+    cluster.admin.registerConsumer("shard", registration);
+    cluster.admin.evictConsumer("shard:1", "billing:1", "test");
+
+    cluster.client.getAdmin(cluster.admin.getPositionToken("shard", "billing")).registerConsumer("shard", registration);
+
+    assertThat(cluster.admin.listConsumers("shard:1")).hasSize(2)
+        .allMatch(shard -> shard.state() == ConsumerInfo.State.REGISTERED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedRemovalSparesALaterOpening(boolean hasDigests) {
+    String name = "repeated-" + hasDigests;
+    TidemarkAdmin conditional = createConditionalAdmin(name, hasDigests ? List.of(2) : List.of());
+    cluster.admin.unregisterConsumer(name + ":2", "billing");
+    cluster.client.openConsumer(name + ":1", "billing").close();
+
+    assertThatThrownBy(() -> conditional.unregisterConsumer(name, "billing"))
+        .hasMessageContaining("in partition '" + name + ":1'");
+    assertThat(cluster.admin.listConsumers(name + ":1")).hasSize(1);
+  }
+
+  @Test
+  void removalCompletesAfterAnEvictionAndWithoutPartitionZero() {
+    TidemarkAdmin conditional = createConditionalAdmin("rest", List.of(2));
+    cluster.admin.evictConsumer("rest:1", "billing", "test");
+    cluster.admin.unregisterConsumer("rest:0", "billing");
+
+    conditional.unregisterConsumer("rest", "billing");
+
+    assertThat(List.of("rest:1", "rest:2")).allMatch(name -> cluster.admin.listConsumers(name).isEmpty());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AAAAA", "AAAAAAA", "AAAAAAAAA"})
+  void refusesATokenWithIncompleteDigests(String digests) {
+    assertThatThrownBy(() -> PositionToken.parse("1-0000000000000001-1-0-p" + digests))
+        .hasMessageContaining("is not a position token");
   }
 
   /** Creates a log of three partitions with the consumer {@code billing}, and takes the token of the whole log. */
@@ -285,7 +332,7 @@ class PartitionedClientTest {
     cluster.admin.createPartitionedLog(name, 3, SETTINGS);
     cluster.admin.registerConsumer(name, ConsumerRegistration.fromFloor("billing"));
     evictedPartitions.forEach(index -> cluster.admin.evictConsumer(name + ":" + index, "billing", "test"));
-    return cluster.client.getAdmin(cluster.admin.getPositionToken(name, "billing"));
+    return cluster.client.getAdmin(PositionToken.parse(cluster.admin.getPositionToken(name, "billing").toString()));
   }
 
   @Test

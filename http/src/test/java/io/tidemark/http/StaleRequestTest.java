@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.routing.MediaTypes;
+import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,6 +39,14 @@ class StaleRequestTest {
     assertNamesSource(api.send("PATCH", log + "/settings", "{'settings':{'snapshot-policy':'position'}}"));
     assertNamesSource(api.send("POST", log + "/external-snapshots", "{'offset':5,'uri':'file:/s'}"));
     assertNamesSource(api.send("POST", log + "/snapshots?offset=5", MediaTypes.BYTES, new byte[1]));
+  }
+
+  @Test
+  void acceptsATokenWithTheDigestsOfTheMostPartitions() {
+    String digests = Base64.getUrlEncoder().withoutPadding().encodeToString(new byte[4095 * Integer.BYTES]);
+
+    api.send("DELETE", consumer + "?position_token=" + api.getPositionToken(logName, "audit") + "-p" + digests, "")
+        .assertSuccess();
   }
 
   @Test

@@ -176,6 +176,19 @@ class PreconditionsTest {
         .isEqualTo(forgettingFormat == FormatVersion.V3);
   }
 
+  @Test
+  void describesTheChangesOfAConsumerOnlyInAClusterOfFormat4() {
+    startLog(FormatVersion.V3);
+    moveCheckpoint(60, getReadEpoch());
+    assertThat(PartitionPolicies.findChanges(log.state, "audit", FormatVersion.V4))
+        .contains(new ConsumerResponse.ConsumerChanges(false, 0));
+    applyCommand(new ConsumerCommand.OpenConsumer("audit"));
+
+    assertThat(PartitionPolicies.findChanges(log.state, "audit", FormatVersion.V3)).isEmpty();
+    assertThat(PartitionPolicies.findChanges(log.state, "audit", FormatVersion.V4))
+        .contains(new ConsumerResponse.ConsumerChanges(true, 0));
+  }
+
   private void forgetAudit() {
     applyCommand(new ConsumerCommand.UnregisterConsumer("audit"));
     for (int index = 0; index < ConsumerCommands.MAX_UNREGISTERED_NAMES; index++) {

@@ -29,6 +29,8 @@ public final class HttpServer implements AutoCloseable {
   private static final int SEND_BUFFER_BYTES = 128 << 10;
   private static final int MAX_CHUNK_BYTES = 64 << 10;
   private static final int MAX_HEADER_BYTES = 16 << 10;
+  /** The position token of a consumer of 4,096 partitions has 22 KB. */
+  private static final int MAX_REQUEST_LINE_BYTES = 24 << 10;
 
   /**
    * How connections are accepted.
@@ -88,7 +90,8 @@ public final class HttpServer implements AutoCloseable {
     options.prepareChannel().accept(channel);
     channel.pipeline().addLast(
         new HttpServerCodec(
-            new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES).setMaxHeaderSize(MAX_HEADER_BYTES)),
+            new HttpDecoderConfig().setMaxChunkSize(MAX_CHUNK_BYTES)
+                .setMaxHeaderSize(MAX_HEADER_BYTES).setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)),
         new HttpConnection(channel, handler, options.idleTimeout()));
   }
 }

@@ -29,6 +29,14 @@ public sealed interface ConsumerResponse extends Response {
   record ConsumerList(List<ConsumerInfo> consumers) implements ConsumerResponse {}
 
   /**
+   * What a position token of another partition cannot name about a consumer or its shards.
+   *
+   * @param isTakenOver whether it was opened, moved by an operator or registered again, or may have been restored
+   * @param lastEvictionId the newest decision by which it is evicted, or 0
+   */
+  record ConsumerChanges(boolean isTakenOver, long lastEvictionId) {}
+
+  /**
    * Where a reader can begin: at the consumer's checkpoint, at the floor, or at the snapshot that suits it.
    *
    * @param needsRecordedRead whether a client of 0.2.0 must send {@link ConsumerCommand.RecordRead}
@@ -40,13 +48,16 @@ public sealed interface ConsumerResponse extends Response {
    * @param kafkaMetadata {@link KafkaCommit#metadata}, if a Kafka client has set the checkpoint
    * @param rewindEndOffset the end of the log at the consumer's last rewind, until its checkpoint reaches that; or 0
    * @param kafkaReadSuspension that of the log, unless the consumer has been resumed since the restore
+   * @param changes absent before the cluster has format 4
    */
   @WireTag(96)
   record StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
       EpochUse epochUse, boolean needsRecordedRead, long readEpoch,
       Optional<Long> restoredEndOffset, Optional<Long> keptEndOffset, long firstOffset,
       Optional<String> kafkaMetadata, long rewindEndOffset,
-      Optional<KafkaReadSuspension> kafkaReadSuspension) implements ConsumerResponse {
+      Optional<KafkaReadSuspension> kafkaReadSuspension, Optional<ConsumerChanges> changes)
+      implements
+        ConsumerResponse {
     /** Names no kept records. */
     public StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
         EpochUse epochUse, boolean needsRecordedRead, long readEpoch, Optional<Long> restoredEndOffset) {
@@ -54,10 +65,25 @@ public sealed interface ConsumerResponse extends Response {
           Optional.empty(), 0, Optional.empty(), 0, Optional.empty());
     }
 
+    /** Names no changes. */
+    public StartPoint(Optional<ConsumerInfo> consumer, long floorOffset, Optional<SnapshotInfo> snapshot,
+        EpochUse epochUse, boolean needsRecordedRead, long readEpoch, Optional<Long> restoredEndOffset,
+        Optional<Long> keptEndOffset, long firstOffset, Optional<String> kafkaMetadata, long rewindEndOffset,
+        Optional<KafkaReadSuspension> kafkaReadSuspension) {
+      this(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset, keptEndOffset,
+          firstOffset, kafkaMetadata, rewindEndOffset, kafkaReadSuspension, Optional.empty());
+    }
+
     /** Returns this answer with {@code offset} as its {@code rewindEndOffset}. */
     public StartPoint withRewindEndOffset(long offset) {
       return new StartPoint(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
-          keptEndOffset, firstOffset, kafkaMetadata, offset, kafkaReadSuspension);
+          keptEndOffset, firstOffset, kafkaMetadata, offset, kafkaReadSuspension, changes);
+    }
+
+    /** Returns this answer with {@code newChanges}. */
+    public StartPoint withChanges(Optional<ConsumerChanges> newChanges) {
+      return new StartPoint(consumer, floorOffset, snapshot, epochUse, needsRecordedRead, readEpoch, restoredEndOffset,
+          keptEndOffset, firstOffset, kafkaMetadata, rewindEndOffset, kafkaReadSuspension, newChanges);
     }
 
     /** Returns whether the log has deleted any of its records. */

@@ -199,12 +199,19 @@ public final class RetentionService implements ReplicaService {
       case Query.ExplainRetention explain -> responder.respond(new RetentionResponse.Explanation(
           explain.knowsArchiveHolder() ? explainer.explainRetention()
               : explainer.explainRetention().withoutArchiveHolder()));
-      case Query.FindStart find ->
-          responder.respond(replica.context().replica().findStart(find.consumerName(), replica.getExtent()));
+      case Query.FindStart find -> responder.respond(findStart(find.consumerName()));
       case Query.GetLogPolicy _ -> responder.respond(PartitionPolicies.getLogPolicy(state));
       case Query.GetUsage _ -> responder.respond(explainer.describeUsage());
       case Query.ListDecisions list -> decisions.listDecisions(list.fromId(), responder);
       case Query.FindDecision find -> decisions.findDecision(find.offset(), responder);
     }
+  }
+
+  private Response findStart(String consumerName) {
+    Response response = replica.context().replica().findStart(consumerName, replica.getExtent());
+    return response instanceof ConsumerResponse.StartPoint start
+        ? start.withChanges(PartitionPolicies.findChanges(replica.getState(), consumerName,
+            replica.context().nodeDirectory().getClusterFormat()))
+        : response;
   }
 }
