@@ -23,6 +23,7 @@ final class ScenarioLauncher {
           "io.tidemark.simulation.cluster.RestoredOffsetTest", "io.tidemark.simulation.cluster.RestoredConsumerTest",
           "io.tidemark.simulation.cluster.PartitionPolicyTest", "io.tidemark.simulation.cluster.ArchiveRestoreTest",
           "io.tidemark.simulation.cluster.ArchiveHistoryTest", "io.tidemark.simulation.cluster.MissingRecordsTest",
+          "io.tidemark.simulation.cluster.RestoredFloorTest", "io.tidemark.simulation.cluster.LostDisksArchiveTest",
           "io.tidemark.simulation.cluster.ArchiveUploadTest");
 
   private ScenarioLauncher() {}
