@@ -192,6 +192,9 @@ public final class LogState implements StateMachine {
       case DATA -> {
         maxTimestamp = DataEntries.recordBatches(entry, sessions, retention.getFormatVersion());
         retention.applyData(entry.header());
+        if (times != null && retention.getFormatVersion() >= FormatVersion.V4) {
+          times.timestamps().addToGaps(entry, maxTimestamp);
+        }
         yield Response.DONE;
       }
       case REFUSALS -> {

@@ -1,5 +1,6 @@
 package io.tidemark.core.state;
 
+import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,11 +20,13 @@ public final class TimestampIndex {
   /** The highest timestamp of the indexed records below {@code offset}. */
   record Point(long offset, long maxTimestamp) {}
 
-  record Image(long firstOffset, long firstTimeMillis, long maxTimestamp, List<Point> points) {}
+  record Image(long firstOffset, long firstTimeMillis, long maxTimestamp, List<Point> points,
+      List<TimestampGaps.Gap> gaps) {}
 
   private final long firstOffset;
   private final long firstTimeMillis;
   private final List<Point> points;
+  private final TimestampGaps gaps;
   private long maxTimestamp;
 
   TimestampIndex(Image image) {
@@ -31,12 +34,13 @@ public final class TimestampIndex {
     firstTimeMillis = image.firstTimeMillis();
     maxTimestamp = image.maxTimestamp();
     points = new ArrayList<>(image.points());
+    gaps = new TimestampGaps(image.gaps());
   }
 
   /** Returns an index of the records that follow {@code entry}. */
   static TimestampIndex createAfter(EntryHeader entry) {
     return new TimestampIndex(new Image(entry.getEndOffset(), entry.timeMillis(), Long.MIN_VALUE,
-        List.of(new Point(entry.getEndOffset(), Long.MIN_VALUE))));
+        List.of(new Point(entry.getEndOffset(), Long.MIN_VALUE)), List.of()));
   }
 
   /** Returns the offset of the first indexed record. */
@@ -61,6 +65,16 @@ public final class TimestampIndex {
     return points.stream().filter(point -> point.maxTimestamp() < minTimestamp).mapToLong(Point::offset).max();
   }
 
+  /** Returns whether the indexed records that reach {@code minTimestamp} are known to be over an hour beyond it. */
+  public boolean hasOnlyFutureMatches(long minTimestamp) {
+    return gaps.containsWindow(minTimestamp);
+  }
+
+  /** From format 4, this precedes {@link #addEntry} for an entry with records. */
+  void addToGaps(Entry entry, long entryMaxTimestamp) {
+    gaps.addEntry(entry, entryMaxTimestamp, maxTimestamp);
+  }
+
   /** Adds an applied entry. {@code entryMaxTimestamp} is {@link Long#MIN_VALUE} for one without records. */
   void addEntry(EntryHeader entry, long entryMaxTimestamp) {
     if (entry.startsSegment()) {
@@ -74,6 +88,6 @@ public final class TimestampIndex {
   }
 
   Image createImage() {
-    return new Image(firstOffset, firstTimeMillis, maxTimestamp, List.copyOf(points));
+    return new Image(firstOffset, firstTimeMillis, maxTimestamp, List.copyOf(points), gaps.listGaps());
   }
 }

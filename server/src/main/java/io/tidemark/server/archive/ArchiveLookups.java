@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.archive.ArchiveTree;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
+import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.state.DataEntries;
 import io.tidemark.core.state.LogTimes;
 import io.tidemark.core.state.TimestampIndex;
@@ -21,6 +22,7 @@ import io.tidemark.server.service.ReplicaAccess;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -71,44 +73,64 @@ public record ArchiveLookups(ArchiveAccess archive) {
   /** Responds with the first record whose timestamp is at least {@code minTimestamp}. */
   public void findRecord(long minTimestamp, Responder responder, Runnable searchLocally) {
     long floorOffset = archive.getView().getReadableOffset();
-    searchArchive(range -> minTimestamp >= 0 && range.maxTimestamp() >= minTimestamp
-        && !(range.endOffset() <= floorOffset
-            && FutureTimestamps.isIgnored(range.maxTimestamp(), range.maxTimeMillis(), minTimestamp)),
-        entry -> searchRecords(entry, minTimestamp, floorOffset),
-        createEarlierTimestampCheck(minTimestamp, floorOffset),
-        found -> found, responder, searchLocally);
+    AtomicBoolean hasIgnoredRange = new AtomicBoolean();
+    Predicate<ArchiveRange> matches = range -> {
+      boolean isIgnored = range.endOffset() <= floorOffset
+          && FutureTimestamps.isIgnored(range.maxTimestamp(), range.maxTimeMillis(), minTimestamp);
+      hasIgnoredRange.compareAndSet(false, isIgnored);
+      return minTimestamp >= 0 && range.maxTimestamp() >= minTimestamp && !isIgnored;
+    };
+    searchArchive(matches, entry -> searchRecords(entry, minTimestamp, floorOffset),
+        createEarlierTimestampCheck(minTimestamp, floorOffset, hasIgnoredRange::get), found -> found, responder,
+        searchLocally);
   }
 
   /**
-   * The running maximum in a checkpoint covers the records that were cut before the archive began. Those of formats 1
-   * and 2 are taken to match if their append time does, or if the record after them does.
+   * The index in a checkpoint covers the records that were cut before the archive began, and those of a range that was
+   * ignored for its highest timestamp. Those of formats 1 and 2 are taken to match if their append time does, or if the
+   * record after them does.
    */
-  private EarlierMatchCheck createEarlierTimestampCheck(long minTimestamp, long floorOffset) {
+  private EarlierMatchCheck createEarlierTimestampCheck(long minTimestamp, long floorOffset,
+      BooleanSupplier hasIgnoredRange) {
     ArchiveStart start = getArchiveStart();
-    if (!start.followsCut()) {
-      return (_, _) -> CompletableFuture.completedFuture(false);
-    }
-    TimestampIndex index = archive.replica().context().replica().getTimes().orElseThrow().timestamps();
-    long unknownEndOffset = Math.min(index.getFirstOffset(), start.offset());
+    Optional<TimestampIndex> index = archive.replica().context().replica().getTimes().map(LogTimes::timestamps);
+    long firstIndexedOffset = index.map(TimestampIndex::getFirstOffset).orElse(Long.MAX_VALUE);
+    long unknownEndOffset = Math.min(firstIndexedOffset, start.offset());
     boolean hasUnknown = unknownEndOffset > archive.replica().getState().getFirstOffset();
-    boolean matchesAppendTime = index.getFirstOffset() <= start.offset() && minTimestamp <= index.getFirstTimeMillis();
-    return (tree, offset) -> hasUnknown && (matchesAppendTime || offset == unknownEndOffset)
-        ? CompletableFuture.completedFuture(true)
-        : tree.readCheckpointBefore(offset).thenCompose(checkpoint -> matchesCutRecords(tree, minTimestamp, floorOffset,
-            LogTimes.decodeCheckpoint(checkpoint).map(times -> times.timestamps().getMaxTimestamp())
-                .orElse(Long.MIN_VALUE)));
+    boolean matchesAppendTime =
+        firstIndexedOffset <= start.offset() && minTimestamp <= index.orElseThrow().getFirstTimeMillis();
+    return (tree, offset) -> {
+      if (!start.followsCut() && !hasIgnoredRange.getAsBoolean()) {
+        return CompletableFuture.completedFuture(false);
+      }
+      if (hasUnknown && (matchesAppendTime || offset == unknownEndOffset)
+          || hasIgnoredRange.getAsBoolean() && firstIndexedOffset > start.offset()) {
+        return CompletableFuture.completedFuture(true);
+      }
+      return tree.readCheckpointBefore(offset).thenCompose(checkpoint -> matchesCutSegments(tree, minTimestamp,
+          floorOffset, checkpoint).thenCompose(
+              matches -> matches || !hasIgnoredRange.getAsBoolean()
+                  ? CompletableFuture.completedFuture(matches)
+                  : tree.searchBlocks(
+                      range -> range.lastIndex() > checkpoint.tail().getIndex() && range.firstOffset() < floorOffset
+                          && range.maxTimestamp() >= minTimestamp,
+                      entry -> searchRecords(entry, minTimestamp, floorOffset))
+                      .thenApply(found -> found.filter(record -> record.offset() < floorOffset).isPresent())));
+    };
   }
 
   /** No cut record was appended after the record at {@code floorOffset}. */
-  private static CompletableFuture<Boolean> matchesCutRecords(ArchiveTree tree, long minTimestamp, long floorOffset,
-      long maxTimestamp) {
-    if (!FutureTimestamps.isIgnored(maxTimestamp, Long.MIN_VALUE, minTimestamp)) {
-      return CompletableFuture.completedFuture(maxTimestamp >= minTimestamp);
+  private static CompletableFuture<Boolean> matchesCutSegments(ArchiveTree tree, long minTimestamp, long floorOffset,
+      RaftSnapshot checkpoint) {
+    Optional<TimestampIndex> index = LogTimes.decodeCheckpoint(checkpoint).map(LogTimes::timestamps)
+        .filter(found -> found.getMaxTimestamp() >= minTimestamp);
+    if (index.isEmpty() || !index.get().hasOnlyFutureMatches(minTimestamp)) {
+      return CompletableFuture.completedFuture(index.isPresent());
     }
     return tree.searchBlocks(range -> range.endOffset() > floorOffset,
         entry -> Optional.of(entry.header()).filter(header -> header.getEndOffset() > floorOffset))
         .thenApply(floor -> floor.isEmpty()
-            || !FutureTimestamps.isIgnored(maxTimestamp, floor.get().timeMillis(), minTimestamp));
+            || !FutureTimestamps.ignoresAll(index.get(), floor.get().timeMillis(), minTimestamp));
   }
 
   private ArchiveStart getArchiveStart() {

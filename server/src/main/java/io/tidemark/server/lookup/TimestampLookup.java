@@ -142,7 +142,7 @@ final class TimestampLookup {
     }
     context.store().readCheckpoint(start.getIndex(), checkpoint -> {
       if (checkpoint.flatMap(LogTimes::decodeCheckpoint).filter(times -> FutureTimestamps
-          .isIgnored(times.timestamps().getMaxTimestamp(), start.timeMillis(), minTimestamp)).isPresent()) {
+          .ignoresAll(times.timestamps(), start.timeMillis(), minTimestamp)).isPresent()) {
         hasIgnoredRecord = true;
         nextOffset = start.getEndOffset();
       }

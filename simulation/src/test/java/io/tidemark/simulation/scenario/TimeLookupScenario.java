@@ -2,6 +2,7 @@ package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
@@ -12,7 +13,9 @@ import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.record.Compression;
 import io.tidemark.protocol.record.RecordBatchBuilder;
+import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -34,13 +37,23 @@ abstract class TimeLookupScenario extends Scenario {
 
   /** Appends a record of which two fit in a segment, and returns its offset. */
   final long appendRecord(long timestamp) {
+    return appendBatch(List.of(timestamp), Compression.NONE);
+  }
+
+  /** Appends a batch of the size of {@link #appendRecord}, and returns its first offset. */
+  final long appendBatch(List<Long> timestamps, Compression compression) {
     RecordBatchBuilder builder = new RecordBatchBuilder(Unpooled.buffer());
-    builder.addRecord(timestamp, null, new byte[Producer.LARGE_VALUE_BYTES], List.of());
+    timestamps.forEach(timestamp -> builder.addRecord(timestamp, null,
+        new byte[Producer.LARGE_VALUE_BYTES / timestamps.size()], List.of()));
+    ByteBuf batch = builder.finishBatch();
+    if (compression != Compression.NONE) {
+      RecordBatches.compressBatch(batch, 0, compression);
+    }
     CompletableFuture<Response> result = new CompletableFuture<>();
     client.getAsyncClient().callNode(cluster.awaitLeader(logId).getInfo(),
         new LogRequest.Append(logId, session.sessionId(), nextSequence++, LogRequest.NO_NUMBER, LogRequest.NO_NUMBER,
             session.sessionToken(), 0, List.of(), false),
-        List.of(builder.finishBatch()), TIMEOUT, (response, _) -> result.complete(response));
+        List.of(batch), TIMEOUT, (response, _) -> result.complete(response));
     return ((SessionResponse.Appended) cluster.awaitResult(result)).baseOffset();
   }
 

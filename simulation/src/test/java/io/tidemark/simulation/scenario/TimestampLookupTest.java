@@ -1,10 +1,10 @@
 package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.record.Compression;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -76,9 +76,7 @@ class TimestampLookupTest extends TimeLookupScenario {
     appendRecords(19, baseMillis, 1);
     trimTo(6);
 
-    updateSettings(
-        Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval", "200ms", "retain-bytes", "32KiB"));
-    runUntil("the deletion of archived segments", () -> getStatus(nodeE).firstStoredOffset() > 12);
+    archiveSegments();
 
     assertAllLookups();
   }
@@ -87,7 +85,7 @@ class TimestampLookupTest extends TimeLookupScenario {
   @ParameterizedTest
   @CsvSource({"2, false", "8, false", "2, true", "8, true"})
   void ignoresACutRecordWithAFutureTimestamp(long floorOffset, boolean isArchived) {
-    upgradeAllNodes();
+    upgradeAllNodes(FormatVersion.V4);
     appendRecord(getTimeMillis());
     appendRecord(getTimeMillis() + Duration.ofDays(365).toMillis());
     List<Long> times = new ArrayList<>(List.of(0L, 0L));
@@ -99,9 +97,7 @@ class TimestampLookupTest extends TimeLookupScenario {
     assertThat(findOffset(new Query.FindTimestamp(times.get(10)))).isEqualTo(1);
     trimTo(floorOffset);
     if (isArchived) {
-      updateSettings(
-          Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval", "200ms", "retain-bytes", "32KiB"));
-      runUntil("the deletion of archived segments", () -> getStatus(nodeE).firstStoredOffset() > 12);
+      archiveSegments();
     }
 
     for (int offset : List.of(23, 10, 22, 11)) {
@@ -111,22 +107,53 @@ class TimestampLookupTest extends TimeLookupScenario {
     assertThat(findOffset(new Query.FindTimestamp(times.get((int) floorOffset - 1)))).isEqualTo(BELOW_FLOOR);
   }
 
-  /** The running maximum of the deleted records shows only the highest timestamp. */
-  @Test
-  void expectedToFailRefusesADeletedMatchBehindAFutureTimestamp() {
-    upgradeAllNodes();
+  /** In format 3, and in a compressed batch, only the highest timestamp of the deleted records is known. */
+  @ParameterizedTest
+  @CsvSource({"3, SEPARATE, NEVER", "4, SEPARATE, NEVER", "4, BATCH, NEVER", "4, COMPRESSED, NEVER",
+      "3, SEPARATE, BEFORE_CUT", "4, SEPARATE, BEFORE_CUT", "4, BATCH, BEFORE_CUT", "4, BATCH, AFTER_CUT"})
+  void refusesADeletedMatchBehindAFutureTimestamp(int formatVersion, String batching, String archiving) {
+    upgradeAllNodes(formatVersion);
     long aheadMillis = getTimeMillis() + Duration.ofMinutes(10).toMillis();
-    appendRecord(getTimeMillis() + Duration.ofDays(365).toMillis());
-    appendRecord(aheadMillis);
-    appendRecords(18, getTimeMillis(), 1);
-    trimTo(15);
+    long farMillis = getTimeMillis() + Duration.ofDays(1).toMillis();
+    List<Long> cutTimestamps = List.of(getTimeMillis() + Duration.ofDays(365).toMillis(), aheadMillis, farMillis);
+    if (batching.equals("SEPARATE")) {
+      cutTimestamps.forEach(this::appendRecord);
+    } else {
+      appendBatch(cutTimestamps, batching.equals("BATCH") ? Compression.NONE : Compression.GZIP);
+    }
+    appendRecords(4, getTimeMillis(), 1);
+    long matchOffset = appendRecord(aheadMillis + 1);
+    appendRecord(farMillis + 1);
+    appendRecords(16, getTimeMillis(), 1);
+    if (archiving.equals("BEFORE_CUT")) {
+      archiveSegments();
+    }
+    for (long floorOffset : List.of(3L, 7L)) {
+      trimTo(floorOffset);
+      if (archiving.equals("AFTER_CUT")) {
+        archiveSegments();
+      }
 
-    long offset = findOffset(new Query.FindTimestamp(aheadMillis));
-    assertThatThrownBy(() -> assertThat(offset).isEqualTo(BELOW_FLOOR)).isInstanceOf(AssertionError.class);
+      assertThat(findOffset(new Query.FindTimestamp(aheadMillis))).isEqualTo(BELOW_FLOOR);
+      assertThat(findOffset(new Query.FindTimestamp(farMillis))).isEqualTo(BELOW_FLOOR);
+      if (formatVersion == FormatVersion.V4 && !batching.equals("COMPRESSED")) {
+        assertThat(findOffset(new Query.FindTimestamp(aheadMillis + 1))).isEqualTo(matchOffset);
+      }
+    }
+  }
+
+  private void archiveSegments() {
+    updateSettings(
+        Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval", "200ms", "retain-bytes", "32KiB"));
+    runUntil("the deletion of archived segments", () -> getStatus(nodeE).firstStoredOffset() > 12);
   }
 
   private void upgradeAllNodes() {
-    cluster.getNodes().forEach(node -> node.setFormatVersion(FormatVersion.V3));
+    upgradeAllNodes(FormatVersion.V3);
+  }
+
+  private void upgradeAllNodes(int formatVersion) {
+    cluster.getNodes().forEach(node -> node.setFormatVersion(formatVersion));
     restartAllNodes();
   }
 
