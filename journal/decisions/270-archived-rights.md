@@ -27,4 +27,4 @@ grow without bound, and are lost with the site.
 - One object per node and change of rights, at most once per `archive-interval`. Each instance that has written one keeps its last.
 - A doubtful right is omitted. The command names it, and the operator grants it again.
 - A revocation after the last upload to a URI is unknown there. The command prints that time.
-- In an archive of 0.3.0, a revoked grant that matches only a stopped log is still restored, and printed.
+- In an archive of 0.3.0, an idle log looks like one that missed a revocation, so [its rights need a confirmation](../bugs/security/old-archive-revives-grant.md).

@@ -25,10 +25,16 @@ public final class AccessRestore {
 
   /**
    * @param current the rights that were valid at the last upload
+   * @param unrefuted those and the rights of which an archive of release 0.3.0 does not show whether they were
    * @param archived those and the rights that a later upload lacks, or that the target cluster itself has archived
    * @param timeMillis of the last upload that shows rights
    */
-  public record Selection(ArchivedAccess current, ArchivedAccess archived, long timeMillis) {}
+  public record Selection(ArchivedAccess current, ArchivedAccess unrefuted, ArchivedAccess archived, long timeMillis) {
+    /** Returns the selection of an operator who has confirmed the rights that the archive cannot verify. */
+    public Selection confirmRights() {
+      return new Selection(unrefuted, unrefuted, archived, timeMillis);
+    }
+  }
 
   /** {@code targetUuid} is empty if the target's nodes state none. */
   public AccessRestore(ArchiveReader reader, String targetId, String targetUuid) {
@@ -57,7 +63,8 @@ public final class AccessRestore {
     }
     views.addAll(sources.subList(foreign.size(), sources.size()));
     listUnversionedSiblings(foreign, logNames).forEach(manifest -> views.add(new AccessView(manifest)));
-    return new Selection(AccessView.mergeViews(sources, views, logNames),
+    ArchivedAccess unrefuted = AccessView.mergeViews(sources, views, logNames);
+    return new Selection(AccessView.omitUnverified(unrefuted, views), unrefuted,
         AccessView.mergeViews(Stream.concat(manifests.stream().map(AccessView::new), sources.stream()).toList(),
             List.of(), logNames),
         views.stream().mapToLong(AccessView::getTimeMillis).max().orElse(0));

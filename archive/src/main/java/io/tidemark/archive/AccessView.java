@@ -60,6 +60,21 @@ final class AccessView {
         users.stream().sorted().flatMap(user -> findLatestQuota(sources, user).stream()).toList());
   }
 
+  /**
+   * Returns {@code merged} without the grants that only manifests of release 0.3.0 from before the last upload show,
+   * and without the tokens that only those grants need. Such a log may have been idle, or have missed a revocation.
+   */
+  static ArchivedAccess omitUnverified(ArchivedAccess merged, List<AccessView> views) {
+    long lastMillis = views.stream().mapToLong(AccessView::getTimeMillis).max().orElse(0);
+    Set<Grant> verified = views.stream()
+        .filter(view -> !view.access.clusterUuid().isEmpty() || view.timeMillis == lastMillis)
+        .flatMap(view -> view.grants.stream()).collect(Collectors.toSet());
+    List<Grant> grants = merged.grants().stream().filter(verified::contains).toList();
+    Set<String> users = grants.stream().map(Grant::user).collect(Collectors.toSet());
+    return new ArchivedAccess(grants,
+        merged.tokens().stream().filter(token -> users.contains(token.user())).toList(), merged.quotas());
+  }
+
   ArchivedAccess getAccess() {
     return access;
   }

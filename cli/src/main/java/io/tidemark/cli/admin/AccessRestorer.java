@@ -25,13 +25,17 @@ import java.util.stream.Stream;
 /** Gives a cluster the archived rights on restored logs, and reports each on standard error. It can be repeated. */
 final class AccessRestorer {
   private static final String NOT_CURRENT = "a later upload, or this cluster, no longer has it";
+  private static final String UNVERIFIED = "release 0.3.0 archived it before the cluster's last upload, so it may have "
+      + "been revoked since; to restore all such rights, repeat the command with --confirm-rights";
   private static final String RESTORED_BEFORE = "it was revoked after an earlier restore";
 
+  private final boolean confirmsRights;
   private final AccessAdmin admin;
   private final AccessRestore restore;
   private final Output output;
 
-  AccessRestorer(TidemarkClient client, ArchiveReader reader, Output output) {
+  AccessRestorer(TidemarkClient client, ArchiveReader reader, Output output, boolean confirmsRights) {
+    this.confirmsRights = confirmsRights;
     this.output = output;
     admin = client.getAccess();
     restore =
@@ -40,7 +44,7 @@ final class AccessRestorer {
 
   /** Restores the grants on the logs of {@code manifests}, and their users' tokens and quotas. */
   void restoreSiteAccess(List<Manifest> manifests) {
-    AccessRestore.Selection selection = restore.selectAccess(manifests);
+    AccessRestore.Selection selection = selectAccess(manifests);
     if (selection.archived().grants().isEmpty()) {
       return;
     }
@@ -58,7 +62,7 @@ final class AccessRestorer {
    * {@code createLog}, because a restore cannot be repeated once the log exists, and are revoked if it is refused.
    */
   void restoreLogAccess(Manifest manifest, Runnable createLog) {
-    AccessRestore.Selection selection = restore.selectAccess(List.of(manifest));
+    AccessRestore.Selection selection = selectAccess(List.of(manifest));
     if (selection.archived().grants().isEmpty()) {
       createLog.run();
       return;
@@ -80,6 +84,11 @@ final class AccessRestorer {
         new ArchivedAccess(selection.current().grants().stream().map(limitToLog).toList(), List.of(), List.of()));
   }
 
+  private AccessRestore.Selection selectAccess(List<Manifest> manifests) {
+    AccessRestore.Selection selection = restore.selectAccess(manifests);
+    return confirmsRights ? selection.confirmRights() : selection;
+  }
+
   /** Returns the grants that it has added. */
   private List<Grant> restoreGrants(AccessRestore.Selection selection, AccessList existing,
       List<ArchivedAccess> earlier,
@@ -94,7 +103,8 @@ final class AccessRestorer {
         continue;
       }
       if (!currentGrants.contains(archived)) {
-        printOmission(describeGrant(archived), NOT_CURRENT);
+        printOmission(describeGrant(archived),
+            selection.unrefuted().grants().contains(archived) ? UNVERIFIED : NOT_CURRENT);
       } else if (earlierGrants.contains(archived) || earlierGrants.contains(grant)) {
         printOmission(describeGrant(archived), RESTORED_BEFORE);
       } else {
@@ -132,7 +142,7 @@ final class AccessRestorer {
         continue;
       }
       if (!currentTokens.contains(token)) {
-        printOmission(description, NOT_CURRENT);
+        printOmission(description, selection.unrefuted().tokens().contains(token) ? UNVERIFIED : NOT_CURRENT);
       } else if (earlierHashes.contains(token.hash())) {
         printOmission(description, RESTORED_BEFORE);
       } else {

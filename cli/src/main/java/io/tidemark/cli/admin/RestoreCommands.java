@@ -6,6 +6,7 @@ import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.Retirement;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
@@ -27,12 +28,14 @@ import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.catalog.Catalog;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,6 +70,18 @@ public final class RestoreCommands {
     @Option(names = "--set", paramLabel = "KEY=VALUE",
         description = "Replaces an archived log setting, such as max-bytes on smaller disks. Repeatable.")
     private List<String> assignments = new ArrayList<>();
+
+    @Option(names = "--confirm-rights", description = "Also restore the rights of which an archive of release 0.3.0 "
+        + "cannot show that they were still valid, even if their log has been restored already.")
+    boolean confirmsRights;
+
+    /** With --confirm-rights, returns the instances of release 0.3.0 from which {@code logName} was restored. */
+    final List<Manifest> listConfirmedSources(ArchiveReader reader, InstanceSelector selector, String logName) {
+      return Stream.of(logName, Partitions.formatName(logName, 0)).filter(_ -> confirmsRights)
+          .flatMap(name -> selector.listManifests(name).stream())
+          .filter(source -> source.access().clusterUuid().isEmpty() && Retirement.hasSuccessor(reader, source.keys()))
+          .sorted(Comparator.comparingLong(Manifest::timeMillis)).toList();
+    }
 
     final void restoreLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
         ArchiveRestore.Target target) {
@@ -168,14 +183,20 @@ public final class RestoreCommands {
 
     @Override
     protected void run(TidemarkClient client) {
-      if (listExistingNames(client).contains(logName)) {
-        throw new CommandFailure(ErrorCode.LOG_EXISTS.name(),
-            "log '" + logName + "' exists; delete it, or restore into another cluster");
-      }
+      boolean exists = listExistingNames(client).contains(logName);
       archive.useArchive(reader -> {
+        if (exists) {
+          List<Manifest> sources = listConfirmedSources(reader, archive.createSelector(reader), logName);
+          if (sources.isEmpty()) {
+            throw new CommandFailure(ErrorCode.LOG_EXISTS.name(),
+                "log '" + logName + "' exists; delete it, or restore into another cluster");
+          }
+          new AccessRestorer(client, reader, getOutput(), confirmsRights).restoreLogAccess(sources.getLast(), () -> {});
+          return;
+        }
         List<Manifest> manifests =
             archive.createSelector(reader).selectPartitions(Names.requireValidLogName("log name", logName));
-        new AccessRestorer(client, reader, getOutput()).restoreLogAccess(manifests.getFirst(),
+        new AccessRestorer(client, reader, getOutput(), confirmsRights).restoreLogAccess(manifests.getFirst(),
             () -> restoreLog(client, reader, manifests, new ArchiveRestore.Target(toOffset, force)));
       });
     }
@@ -190,8 +211,12 @@ public final class RestoreCommands {
       archive.useArchive(reader -> {
         var damagedLogs = new DamagedLogs(getOutput());
         List<List<Manifest>> logs = selectLogs(client, reader, damagedLogs);
+        InstanceSelector selector = archive.createSelector(reader);
+        Stream<Manifest> confirmed = listExistingNames(client).stream()
+            .flatMap(name -> listConfirmedSources(reader, selector, name).stream());
         // A repetition skips the logs that exist, so their grants and tokens come first.
-        new AccessRestorer(client, reader, getOutput()).restoreSiteAccess(logs.stream().map(List::getFirst).toList());
+        new AccessRestorer(client, reader, getOutput(), confirmsRights)
+            .restoreSiteAccess(Stream.concat(logs.stream().map(List::getFirst), confirmed).toList());
         for (List<Manifest> manifests : logs) {
           damagedLogs.runForLog(Partitions.getLogName(manifests.getFirst().keys().logName()),
               () -> restoreLog(client, reader, manifests, ArchiveRestore.Target.END));

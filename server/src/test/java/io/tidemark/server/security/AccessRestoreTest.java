@@ -1,7 +1,6 @@
 package io.tidemark.server.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.archive.AccessRestore;
 import io.tidemark.archive.ArchiveKeys;
@@ -57,19 +56,23 @@ class AccessRestoreTest {
     Manifest later = putManifest("orders", 2, ArchivedAccess.EMPTY);
 
     for (List<Manifest> restored : List.of(List.of(stopped, later), List.of(stopped))) {
-      assertThat(selectAccess(restored).grants()).containsExactly(EXACT);
-      assertThat(selectAccess(restored).tokens()).isEmpty();
+      assertThat(selectConfirmed(restored).grants()).containsExactly(EXACT);
+      assertThat(selectConfirmed(restored).tokens()).isEmpty();
     }
   }
 
-  /** A known issue: such an archive is identical to that of an idle log whose grant is still valid. */
+  /** Such an archive is identical to that of an idle log whose grant is still valid. */
   @Test
-  void expectedToFailOmitsGrantThatRelease030RevokedAfterItsLogStoppedUploading() {
-    Manifest stopped = putManifest("clicks", 1, new ArchivedAccess(List.of(EXACT), List.of(), List.of()));
-    Manifest later = putManifest("orders", 2, ArchivedAccess.EMPTY);
+  void omitsUntilConfirmedWhatRelease030MayHaveRevokedAfterItsLogStoppedUploading() {
+    Grant recent = new Grant("eve", Right.READ, "orders");
+    Manifest stopped = putManifest("clicks", 1, new ArchivedAccess(List.of(EXACT), List.of(OLD_TOKEN), List.of()));
+    Manifest later = putManifest("orders", 2, new ArchivedAccess(List.of(recent), List.of(), List.of()));
 
-    List<Grant> grants = selectAccess(List.of(stopped, later)).grants();
-    assertThatThrownBy(() -> assertThat(grants).isEmpty()).isInstanceOf(AssertionError.class);
+    assertThat(selectAccess(List.of(stopped)).grants()).isEmpty();
+    assertThat(selectAccess(List.of(stopped, later)).grants()).containsExactly(recent);
+    assertThat(selectAccess(List.of(stopped, later)).tokens()).isEmpty();
+    assertThat(selectConfirmed(List.of(stopped, later)).grants()).containsExactly(EXACT, recent);
+    assertThat(selectConfirmed(List.of(stopped, later)).tokens()).containsExactly(OLD_TOKEN);
   }
 
   @Test
@@ -182,6 +185,11 @@ class AccessRestoreTest {
   /** The target has the name of the original, as a rebuilt site does. */
   private ArchivedAccess selectAccess(List<Manifest> manifests) {
     return new AccessRestore(new ArchiveReader(store), "site", "successor-uuid").selectAccess(manifests).current();
+  }
+
+  private ArchivedAccess selectConfirmed(List<Manifest> manifests) {
+    return new AccessRestore(new ArchiveReader(store), "site", "successor-uuid").selectAccess(manifests)
+        .confirmRights().current();
   }
 
   private Manifest putManifest(String logName, long timeMillis, ArchivedAccess access) {
