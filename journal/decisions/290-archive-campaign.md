@@ -14,7 +14,9 @@ and [a swept upload](../bugs/archive/backup-commits-swept-upload.md). It has no
 partitioned logs or old formats, and prepares each restore in one step. `model/pins` interleaves those steps with a sweep.
 
 At `3af0c656`, 999 of seeds 1 to 1,000 pass. Seed 833 restores the disks 6 ms after the backup, before one of three voters
-has written. Only the other two look restored, so the log waits for `log trust-disks`, which the campaign does not run yet.
+has written. Only the other two look restored, so the log waits for `log trust-disks`. That is correct: the same disks
+result if two voters are restored beside one that lagged, and an election would then lose acknowledged entries. The campaign
+now runs that command, but only if some voters and not all had written since the backup.
 
 ## Left open
 
@@ -22,5 +24,4 @@ has written. Only the other two look restored, so the log waits for `log trust-d
 | --- | --- | --- |
 | The pin of a restore that is killed before it creates its log | Expiring a pin that no founder has claimed, with a mark from each side | Nodes of 0.3.0 claim nothing, and a log whose nodes stay down would lose its records. That risks a loss to free space |
 | A power loss that erases every marker forks the log | Addresses or paths as the identity of a host | A copy on an isolated network has the same. Continuing the instance could delete the original's objects |
-| A grant that 0.3.0 revoked after its log stopped uploading | Omitting the grants of a manifest that is older than its cluster's others | An idle log with a valid grant has the same objects, so every idle log would lose its grants |
 | No cut frees a store that is completely full | Deleting below the floor before the cut's entry is archived | The archived state then lacks both those records and the snapshot that replaces them |

@@ -4,6 +4,7 @@
 
 **Cause.** Every I/O error of a directory counted as an unavailable store.
 
-**Fix.** An open file that fails two reads, while the store's marker is readable between them, is damaged.
+**Fix.** A file that opens but fails six reads in 3.1 s, while the store's marker is readable between them, is damaged. The first
+version read twice without a delay, so a brief error could make a restore omit a snapshot, as a model-run reading found.
 
-**Test.** `ObjectStoresTest.unreadableObjectIsDamagedOnlyIfTheMarkerIsReadable`.
+**Test.** `ObjectStoresTest.unreadableObjectIsDamagedOnlyIfTheMarkerIsReadable` and `objectThatIsUnreadableForAMomentIsNotDamaged`.

@@ -13,6 +13,9 @@ log, whose replicas store it by the same code. Making the deletion wait was reje
 An independent model-run test found that the marks of about 900 partitions exceeded one command, so the log could not be
 deleted. They now travel in commands of their own.
 
+A mark that was stored in an older copy of the store was forgotten, as a model-run reading found. It now names the last
+archived index, and counts as stored only beside a manifest that has it (`ArchiveStoreFaultsTest`).
+
 **Cost.** Each replica retries every 5 s for as long as the store is gone. A log keeps 16 marks, and the metadata log
 16,384. A site that is lost before its store returns still leaves no mark.
 

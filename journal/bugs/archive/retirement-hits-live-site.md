@@ -9,6 +9,10 @@ then also removed the manifests of the running site, and let the drill delete it
 
 **Fix.** It asks for `--instance` if those instances are of several sites, or one was copied from another site of that id.
 
+That refused one upgraded cluster too, since the manifest of an idle or deleted log still has format 3 and names no host.
+Those now count as the upgraded site's, unless a log was restored under the same id. A named instance from whose end a fork
+continues needs no `--force`; before, the command denied that it existed.
+
 **Cost.** A large cluster whose logs have no common voters must be named by its sites, or by `--instance CLUSTER_ID`.
 
 **Test.** `ArchiveHistoryTest.retirementByAClusterIdThatTwoSitesShareNeedsAnInstance`.

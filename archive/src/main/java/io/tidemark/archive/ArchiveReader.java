@@ -115,6 +115,18 @@ public final class ArchiveReader {
         && inheritsEntries(restored, point.checkpoint().tail())).isPresent();
   }
 
+  /** Returns whether {@code fork} began with all records of {@code source}. Its pin names its last inherited entry. */
+  boolean isForkedFromEnd(Manifest fork, Manifest source) {
+    String directory = source.keys().getRestoreDirectory();
+    List<String> pinNames = fork.writer().map(ManifestWriter::pinKey).filter(key -> key.startsWith(directory))
+        .map(key -> key.substring(directory.length())).stream().toList();
+    return ArchiveKeys.parseNames(pinNames).stream().anyMatch(pin -> awaitResult(
+        ArchiveException.recoverMissing(createTree(source).findPath(range -> range.lastIndex() >= pin.first(), 1)))
+        .filter(path -> !path.isEmpty() && path.getLast().range().lastIndex() == pin.first()
+            && path.getLast().range().endOffset() == source.getRange().endOffset())
+        .isPresent());
+  }
+
   /** Release 0.3.0 could start a restored log empty, which then stored entries of its own at the restored indexes. */
   private boolean inheritsEntries(Manifest restored, LogTail tail) {
     return restored.getRange().lastIndex() > tail.getIndex() && restored.getRange().endOffset() >= tail.getEndOffset()
@@ -133,10 +145,8 @@ public final class ArchiveReader {
   /** Returns the instance that stored the segment of {@link #readCheckpoint}. */
   ArchiveKeys findSegmentWriter(Manifest manifest, long offset) {
     long lastIndex = manifest.getRange().lastIndex();
-    List<String> segments = List.of(awaitResult(createTree(manifest)
-        .findPath(range -> range.endOffset() > offset || range.lastIndex() == lastIndex, 1)).getLast().slice().key()
-        .split("/", -1));
-    return new ArchiveKeys(segments.get(0), segments.get(1));
+    return ArchiveKeys.parseOwner(awaitResult(createTree(manifest)
+        .findPath(range -> range.endOffset() > offset || range.lastIndex() == lastIndex, 1)).getLast().slice().key());
   }
 
   /** Returns the checkpoint at {@code index}, or the last one before it. */

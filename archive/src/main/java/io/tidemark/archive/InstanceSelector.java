@@ -118,7 +118,7 @@ public final class InstanceSelector {
     sources.stream().filter(source -> !isNamed(source) && selectors.contains(getSiteName(source)))
         .collect(Collectors.groupingBy(source -> source.descriptor().logId(), TreeMap::new, Collectors.toList()))
         .values().forEach(same -> requireOne(same.getFirst().keys().logName(), omitReplaced(same), same));
-    if (selectors.isEmpty() && (sources.stream().map(this::getSiteName).distinct().count() > 1
+    if (selectors.isEmpty() && (countSites(sources) > 1
         || sources.stream().anyMatch(this::isCopyOfOtherSite))) {
       throw new IllegalArgumentException("several sites may have used the cluster id "
           + Names.quote(sources.getFirst().keys().getClusterId())
@@ -126,6 +126,18 @@ public final class InstanceSelector {
           + sources.stream().limit(MAX_LISTED_INSTANCE_COUNT).map(this::describeInstance)
               .collect(Collectors.joining(", ")));
     }
+  }
+
+  /**
+   * A manifest of format 3 names no host. It is of an upgraded site's idle or deleted log, unless a log was restored
+   * under the same cluster id, which could then have been that of two sites.
+   */
+  private long countSites(List<Manifest> sources) {
+    List<Manifest> upgraded = sources.stream().filter(source -> source.writer().isPresent()).toList();
+    boolean isOneHistory = upgraded.stream().anyMatch(Manifest::hasHostOfFormat3)
+        && sources.stream().noneMatch(source -> reader.findPinKey(source).flatMap(RestorePoint::parseSource)
+            .filter(origin -> origin.isOfCluster(source.keys().getClusterId())).isPresent());
+    return (isOneHistory ? upgraded : sources).stream().map(this::getSiteName).distinct().count();
   }
 
   private boolean isCopyOfOtherSite(Manifest manifest) {

@@ -37,7 +37,8 @@ public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveR
 
   /** Returns the newest manifest of an instance, if it has one. */
   public static CompletableFuture<Optional<Manifest>> readNewest(ObjectStore store, ArchiveKeys keys) {
-    return readNewest(store, keys, "");
+    return store.listNames(keys.getManifestDirectory(), "", Integer.MAX_VALUE)
+        .thenCompose(names -> readLast(store, keys, ArchiveKeys.parseNames(names), ""));
   }
 
   /** Returns the newest manifests of the other instances of that log name, without the damaged ones. */
@@ -56,8 +57,24 @@ public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveR
 
   /** Returns whether a restore would select the manifest {@code name} of this instance. */
   public CompletableFuture<Boolean> isNewest(ObjectStore store, String name) {
-    return store.listNames(keys.getManifestDirectory(), name, Integer.MAX_VALUE)
-        .thenApply(names -> ArchiveKeys.parseNames(names).isEmpty());
+    return listNames(store, keys, name).thenApply(List::isEmpty);
+  }
+
+  /**
+   * Returns the names of an instance's manifests after {@code afterName}. It omits directories, which the
+   * {@code archive-uri} of another log could create in release 0.3.0.
+   */
+  public static CompletableFuture<List<ArchiveKeys.Name>> listNames(ObjectStore store, ArchiveKeys keys,
+      String afterName) {
+    List<ArchiveKeys.Name> manifestNames = new ArrayList<>();
+    return store.listNames(keys.getManifestDirectory(), afterName, Integer.MAX_VALUE)
+        .thenCompose(names -> Futures.runInSequence(ArchiveKeys.parseNames(names),
+            name -> store.listNames(keys.getManifestDirectory() + name.text() + "/", "", 1).thenAccept(children -> {
+              if (children.isEmpty()) {
+                manifestNames.add(name);
+              }
+            })))
+        .thenApply(_ -> manifestNames);
   }
 
   /** The high half of a generation id is its time in seconds, which must do for a manifest of format 3. */
@@ -69,6 +86,11 @@ public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveR
   /** A manifest of format 3 names no host, and only the hosts that ran its cluster then have negative ids. */
   public boolean isOfHost(long hostId) {
     return writer.map(known -> known.hostIdsByNodeId().containsValue(hostId)).orElse(hostId < 0);
+  }
+
+  /** Returns whether one of the hosts that wrote it ran its cluster before format 4. */
+  boolean hasHostOfFormat3() {
+    return writer.stream().flatMap(known -> known.hostIdsByNodeId().values().stream()).anyMatch(hostId -> hostId < 0);
   }
 
   /** Returns the key of the object which states that the writer of this manifest has left the archive. */
@@ -102,20 +124,17 @@ public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveR
     return roots.stream().map(ArchiveRef::range).reduce(ArchiveRange::concat).orElseThrow();
   }
 
-  /** A running log may replace the listed manifest before it is read. */
-  private static CompletableFuture<Optional<Manifest>> readNewest(ObjectStore store, ArchiveKeys keys,
-      String missingName) {
-    return store.listNames(keys.getManifestDirectory(), "", Integer.MAX_VALUE).thenApply(ArchiveKeys::parseNames)
-        .thenCompose(names -> {
-          if (names.isEmpty()) {
-            return CompletableFuture.completedFuture(Optional.empty());
-          }
-          String name = names.getLast().text();
-          return SealedObjects.readValue(store, keys.getManifestDirectory() + name, CODEC).thenApply(Optional::of)
-              .exceptionallyCompose(
-                  error -> ArchiveException.hasKind(error, ArchiveException.Kind.MISSING) && !name.equals(missingName)
-                      ? readNewest(store, keys, name)
-                      : CompletableFuture.failedFuture(error));
-        });
+  /** A running log may replace the listed manifest before it is read, and the last name may be a directory's. */
+  private static CompletableFuture<Optional<Manifest>> readLast(ObjectStore store, ArchiveKeys keys,
+      List<ArchiveKeys.Name> names, String failedName) {
+    if (names.isEmpty()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    String name = names.getLast().text();
+    return SealedObjects.readValue(store, keys.getManifestDirectory() + name, CODEC).thenApply(Optional::of)
+        .exceptionallyCompose(
+            error -> ArchiveException.hasKind(error, ArchiveException.Kind.UNAVAILABLE) || name.equals(failedName)
+                ? CompletableFuture.failedFuture(error)
+                : listNames(store, keys, "").thenCompose(current -> readLast(store, keys, current, name)));
   }
 }

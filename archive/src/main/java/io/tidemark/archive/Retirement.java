@@ -76,10 +76,11 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
         .anyMatch(point -> point.source().equals(source));
   }
 
-  /** Returns whether a log that is not deleted was restored from {@code source} with all of its records. Blocks. */
+  /** Returns whether a log that is not deleted began with all records of {@code source}. Blocks. */
   public static boolean hasCompleteSuccessor(ArchiveReader reader, Manifest source) {
     return reader.listManifests(source.keys().logName(), (_, _) -> {}).stream()
-        .anyMatch(other -> !other.deleted() && reader.isRestoredFromEnd(other, source));
+        .anyMatch(other -> !other.deleted()
+            && (reader.isRestoredFromEnd(other, source) || reader.isForkedFromEnd(other, source)));
   }
 
   /**
@@ -99,9 +100,10 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
   private static void storeRetirement(ArchiveReader reader, ArchiveKeys keys, Retirement retirement) {
     ObjectStore store = reader.getStore();
     ArchiveReader.awaitResult(SealedObjects.putValue(store, keys.getRetirementKey(), CODEC, retirement)
-        .thenCompose(_ -> store.listNames(keys.getManifestDirectory(), "", Integer.MAX_VALUE))
+        .thenCompose(_ -> Manifest.listNames(store, keys, ""))
         .thenCompose(
-            names -> Futures.runInSequence(names, name -> store.deleteObject(keys.getManifestDirectory() + name))));
+            names -> Futures.runInSequence(names,
+                name -> store.deleteObject(keys.getManifestDirectory() + name.text()))));
     // A restore that stores its pin after this listing finds no manifest.
     releasePins(reader, keys);
   }

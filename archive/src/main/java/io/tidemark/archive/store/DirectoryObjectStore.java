@@ -21,6 +21,7 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -30,6 +31,10 @@ final class DirectoryObjectStore extends PooledObjectStore {
 
   /** The JDK copies a heap buffer through a direct one of the same size, which it keeps for each thread. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
+
+  /** The delay doubles with each retry, so a read fails as damaged after 3.1 s. */
+  private static final Duration FIRST_READ_RETRY_DELAY = Duration.ofMillis(100);
+  private static final int MAX_READ_RETRY_COUNT = 5;
 
   /** No write takes this long, so the node that began an older temporary file was killed. */
   private static final Duration TEMPORARY_FILE_TIMEOUT = Duration.ofHours(1);
@@ -71,31 +76,34 @@ final class DirectoryObjectStore extends PooledObjectStore {
 
   @Override
   public CompletableFuture<byte[]> readObject(String key, int position, int maxBytes) {
-    return submitCall(key, () -> {
+    return submitCall(key, () -> readFile(key, position, maxBytes));
+  }
+
+  /** A file that opens but stays unreadable for seconds, while the store's marker is readable, has a bad sector. */
+  private byte[] readFile(String key, int position, int maxBytes) throws IOException {
+    for (int retryCount = 0;; retryCount++) {
       try (FileChannel channel = FileChannel.open(root.resolve(key))) {
         try {
           return readBytes(channel, position, maxBytes);
+        } catch (ClosedChannelException e) {
+          throw e;
         } catch (IOException e) {
-          return repeatRead(channel, key, position, maxBytes);
+          readMarker();
+          if (retryCount == MAX_READ_RETRY_COUNT) {
+            throw new ArchiveException(ArchiveException.Kind.DAMAGED, getUri(), key, e.toString());
+          }
         }
       }
-    });
+      LockSupport.parkNanos(FIRST_READ_RETRY_DELAY.toNanos() << retryCount);
+    }
   }
 
-  /** An open file that stays unreadable while the store's marker is readable has a bad sector. */
-  private byte[] repeatRead(FileChannel channel, String key, int position, int maxBytes) throws IOException {
+  private void readMarker() throws IOException {
     try (Stream<Path> markers = Files.list(root.resolve(MARKER_DIRECTORY))) {
       Files.readAllBytes(markers.filter(path -> !String.valueOf(path.getFileName()).startsWith(TEMPORARY_PREFIX))
           .findFirst().orElseThrow());
     } catch (NoSuchFileException e) {
       throw new IOException("the file is unreadable, and the store has no marker", e);
-    }
-    try {
-      return readBytes(channel, position, maxBytes);
-    } catch (ClosedChannelException e) {
-      throw e;
-    } catch (IOException e) {
-      throw new ArchiveException(ArchiveException.Kind.DAMAGED, getUri(), key, e.toString());
     }
   }
 

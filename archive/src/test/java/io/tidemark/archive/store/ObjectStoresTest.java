@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
@@ -102,6 +103,24 @@ class ObjectStoresTest {
       store.putObject(ObjectStore.MARKER_DIRECTORY + "/1", List.of(new byte[1])).join();
       assertThatThrownBy(store.readObject("object", 0, 1)::join)
           .matches(error -> ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED));
+    }
+  }
+
+  @Test
+  void objectThatIsUnreadableForAMomentIsNotDamaged() throws IOException, InterruptedException {
+    Path unreadable = Files.createDirectory(directory.resolve("unreadable"));
+    Files.createFile(unreadable.resolve("content"));
+    Path object = Files.createSymbolicLink(directory.resolve("object"), unreadable);
+    Path intact = Files.write(directory.resolve("intact"), new byte[]{7});
+    try (var stores = new ObjectStores(NO_OPTIONS)) {
+      ObjectStore store = stores.openStore(directory.toUri().toString());
+      store.putObject(ObjectStore.MARKER_DIRECTORY + "/1", List.of(new byte[1])).join();
+
+      CompletableFuture<byte[]> read = store.readObject("object", 0, 1);
+      Thread.sleep(50);
+      Files.move(intact, object, StandardCopyOption.ATOMIC_MOVE);
+
+      assertThat(read.join()).containsExactly(7);
     }
   }
 

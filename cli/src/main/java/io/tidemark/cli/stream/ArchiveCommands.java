@@ -196,7 +196,8 @@ public final class ArchiveCommands {
         InstanceSelector listing = archive.hasSelectors() ? selector : new InstanceSelector(reader, List.of(clusterId));
         List<Manifest> sources = reader.listLogNames().stream().flatMap(name -> listing.listManifests(name).stream())
             .filter(source -> source.keys().isOfCluster(clusterId)
-                && (archive.hasSelectors() && force || Retirement.hasSuccessor(reader, source.keys())))
+                && (archive.hasSelectors() && force || selector.isNamed(source)
+                    || Retirement.hasSuccessor(reader, source.keys())))
             .toList();
         if (sources.isEmpty() && !hasRetiredDamaged) {
           throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive has no instance of cluster "

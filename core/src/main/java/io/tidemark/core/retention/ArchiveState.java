@@ -51,6 +51,13 @@ public record ArchiveState(long epoch, ArchivedPoint archived, List<ArchiveRef> 
     return storeId == 0 || roots.isEmpty() && formatVersion >= FormatVersion.V4;
   }
 
+  /** Returns the last archived index, or 0 while this instance of the log {@code logId} has only inherited objects. */
+  long getLastUploadedIndex(long logId) {
+    return !roots.isEmpty() && roots.getLast().slice().key().contains("-" + logId + "-" + epoch + "/")
+        ? archived.index()
+        : 0;
+  }
+
   ArchiveState withProgress(long newLocalFloorOffset, String newProblem, long entryIndex) {
     return new ArchiveState(epoch, archived, roots, newLocalFloorOffset, expiredOffset, pendingFloor, snapshotIds,
         nextPageIndex, newProblem, entryIndex, storeId, closed, pinKey, missingEndOffset, archivedSnapshots);

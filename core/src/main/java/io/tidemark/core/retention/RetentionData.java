@@ -322,9 +322,12 @@ final class RetentionData {
 
   /** Returns the use of the budget by a log that ends at {@code endBytePosition} and is cut at {@code offset}. */
   long getUsedBytes(SegmentTable segments, long offset, long endBytePosition) {
-    return endBytePosition
-        - SegmentOverhead.getChargedPosition(segments, segments.findSegment(Math.max(offset, getLocalFloorOffset())))
-        + getBlobBytes();
+    int segmentIndex = segments.findSegment(Math.max(offset, getLocalFloorOffset()));
+    if (archive.isPresent()) {
+      // Segments without records lie below the offset, but stay until they are archived.
+      segmentIndex = Math.min(segmentIndex, segments.findSegmentAfterIndex(archive.get().archived().index()));
+    }
+    return endBytePosition - SegmentOverhead.getChargedPosition(segments, segmentIndex) + getBlobBytes();
   }
 
   /** Returns the floor, or the end of the missing records above it. */
@@ -337,7 +340,7 @@ final class RetentionData {
     String uri = budget.settings().archiveUri();
     return archive.filter(state -> state.storeId() != 0 && !uri.isEmpty()).map(
         state -> new ArchiveEndMark(uri, state.storeId(), getLogName(), descriptor.logId(), state.epoch(), generationId,
-            0));
+            0, state.getLastUploadedIndex(descriptor.logId())));
   }
 
   long getLocalFloorOffset() {

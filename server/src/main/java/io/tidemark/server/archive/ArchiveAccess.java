@@ -7,6 +7,7 @@ import io.tidemark.archive.IdentifiedStore;
 import io.tidemark.archive.RestorePoint;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
+import io.tidemark.core.consensus.RecoveryTerms;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.ArchiveState;
@@ -30,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /** A replica's view of its log's archive. Used on the replica's event loop. */
@@ -83,6 +85,14 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
         .orElseGet(() -> getView().getEndMarks().isEmpty() ? Response.DONE
             : new ArchiveMessage.ArchiveClosed(
                 getView().getEndMarks().stream().map(mark -> mark.withHostId(resources.getHostId())).toList()));
+  }
+
+  /** Returns a test of whether a term is known to be of this log's present history. */
+  LongPredicate createOwnTermCheck() {
+    long term = replica.getRaft().getTerm();
+    // The terms of an only voter do not show a restore.
+    boolean hasHistoryRanges = replica.getRaft().getMembership().voters().size() > 1;
+    return other -> other == term || hasHistoryRanges && other < term && !RecoveryTerms.isOfLaterHistory(term, other);
   }
 
   ArchiveView getView() {

@@ -1,7 +1,6 @@
 package io.tidemark.server.archive;
 
 import io.tidemark.archive.GarbageCollector;
-import io.tidemark.core.consensus.RecoveryTerms;
 import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.model.LogSettings;
@@ -108,11 +107,7 @@ final class ArchiveCleaner {
     sweeping = true;
     unsweptManifestName = null;
     sweepNanos = replica.getNanoTime();
-    long term = replica.getRaft().getTerm();
-    // The terms of an only voter do not show a restore.
-    boolean hasHistoryRanges = replica.getRaft().getMembership().voters().size() > 1;
-    LongPredicate isOwnTerm =
-        other -> other == term || hasHistoryRanges && other < term && !RecoveryTerms.isOfLaterHistory(term, other);
+    LongPredicate isOwnTerm = archive.createOwnTermCheck();
     archive.runOnTree(tree -> {
       collector = collector != null ? collector : new GarbageCollector(tree.store(), archive.getKeys(), startIndex);
       return collector

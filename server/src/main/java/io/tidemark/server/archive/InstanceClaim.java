@@ -78,7 +78,19 @@ final class InstanceClaim {
             hasManifest = false;
             requireCurrentStore(0, () -> inspectOtherInstances(!getState().pinKey().isEmpty()));
           }
-        }, onFailure)), failure -> onUnreadableManifest(failure, getGenerationId() == 0));
+        }, onFailure)), this::checkManifestTerm);
+  }
+
+  /** The name of a damaged manifest still shows the term that wrote it. */
+  private void checkManifestTerm(Failure failure) {
+    if (failure.code() != ErrorCode.CORRUPT_DATA) {
+      onFailure.accept(failure);
+      return;
+    }
+    storedIndex = replica.getVisibleTail().getIndex();
+    runOnTree(tree -> Manifest.listNames(tree.store(), keys, ""), names -> onUnreadableManifest(failure,
+        getGenerationId() == 0 || !names.isEmpty() && archive.createOwnTermCheck().test(names.getLast().first())),
+        onFailure);
   }
 
   /** Returns the last index of the manifest that was the newest at the claim, or 0. */

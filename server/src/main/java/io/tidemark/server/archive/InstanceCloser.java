@@ -3,6 +3,8 @@ package io.tidemark.server.archive;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.Futures;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.Retirement;
+import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.protocol.FormatVersion;
@@ -104,7 +106,22 @@ final class InstanceCloser {
     return store.putObject(keys.formatEndKey(mark.generationId()), List.of(new byte[1]))
         .thenCompose(_ -> Manifest.readNewest(store, keys))
         .thenCompose(newest -> Futures.runInSequence(newest.filter(found -> found.isOfHost(hostId)).stream().toList(),
-            own -> store.putObject(own.getEndKey(), List.of(new byte[1]))));
+            own -> store.putObject(own.getEndKey(), List.of(new byte[1])))
+            .thenCompose(_ -> requireCurrentStore(store, keys, newest, mark)));
+  }
+
+  /** The store that replaces an older copy needs the mark too. */
+  private static CompletableFuture<Void> requireCurrentStore(ObjectStore store, ArchiveKeys keys,
+      Optional<Manifest> newest, ArchiveEndMark mark) {
+    if (newest.map(manifest -> manifest.getRange().lastIndex()).orElse(0L) >= mark.lastIndex()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return Retirement.isRetired(store, keys).thenAccept(isRetired -> {
+      if (!isRetired) {
+        throw new ArchiveException(ArchiveException.Kind.UNAVAILABLE, store.getUri(), keys.getManifestDirectory(),
+            "it lacks entry " + mark.lastIndex() + ", so the store may be an older copy of the archive");
+      }
+    });
   }
 
   private void removeStoredMark() {

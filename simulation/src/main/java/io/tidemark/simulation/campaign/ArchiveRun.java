@@ -14,6 +14,7 @@ import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.Precondition;
@@ -36,6 +37,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +56,7 @@ public final class ArchiveRun {
       ArchiveAction.DISK_RESTORE, ArchiveAction.DISK_RESTORE, ArchiveAction.CLUSTER_COPY, ArchiveAction.SITE_LOSS,
       ArchiveAction.RESTORE_TO_END, ArchiveAction.RESTORE_TO_OFFSET, ArchiveAction.RETIREMENT);
 
-  private record Backup(ArchivedHistory history, List<SimulatedFileSystem.Image> images) {}
+  private record Backup(ArchivedHistory history, List<SimulatedFileSystem.Image> images, List<Long> durableIndexes) {}
 
   private final SeededRandom random;
   private final Scheduler scheduler;
@@ -196,8 +198,9 @@ public final class ArchiveRun {
   private boolean backUpDisks(ArchivedHistory history) {
     runUntil("active replicas", () -> history.site().getNodes().stream()
         .allMatch(node -> node.isActive(history.log().logId()) && node.isActive(LogDescriptor.METADATA_LOG_ID)));
+    List<Long> durableIndexes = history.listDurableIndexes();
     backups.add(new Backup(new ArchivedHistory(history.site(), history.log(), List.copyOf(history.values())),
-        history.site().copyDisks()));
+        history.site().copyDisks(), durableIndexes));
     history.site().startNodes();
     return true;
   }
@@ -207,12 +210,31 @@ public final class ArchiveRun {
     if (own.isEmpty()) {
       return false;
     }
+    List<Long> durableIndexes = history.listDurableIndexes();
     if (random.nextBoolean()) {
       history.site().getNodes().forEach(SimulatedNode::losePower);
     }
     runningHistories.remove(history);
-    startBackup(history.site(), random.drawElement(own));
+    Backup backup = random.drawElement(own);
+    startBackup(history.site(), backup);
+    long unchangedCount = IntStream.range(0, durableIndexes.size())
+        .filter(index -> durableIndexes.get(index).equals(backup.durableIndexes().get(index))).count();
+    if (unchangedCount > 0 && unchangedCount < durableIndexes.size()) {
+      trustDisksIfWaiting(runningHistories.getLast());
+    }
     return true;
+  }
+
+  /**
+   * A voter that has written nothing since the backup does not look restored. The log then cannot tell a restore of all
+   * disks from one of a majority, and waits for the operator. After any other restore it must resume by itself.
+   */
+  private void trustDisksIfWaiting(ArchivedHistory history) {
+    runFor(Duration.ofSeconds(10).toNanos());
+    if (history.findState().isEmpty()) {
+      history.site().getNodes().forEach(node -> awaitResult(history.site().getClient().sendRequest(node,
+          new ReplicaRequest.TrustDisk(history.log().logId(), "operator", "all nodes were restored"), TIMEOUT)));
+    }
   }
 
   private boolean startCopy() {

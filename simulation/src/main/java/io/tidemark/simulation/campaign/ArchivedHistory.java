@@ -22,6 +22,12 @@ record ArchivedHistory(SimulatedSite site, Response.LogLocation log, List<String
         .map(Replica::getRetention).findFirst();
   }
 
+  /** Returns the last durable index on each node, or -1 if its replica does not run. */
+  List<Long> listDurableIndexes() {
+    return site.getNodes().stream().map(node -> node.findReplica(log.logId())
+        .map(replica -> replica.getRaft().getWatermarks().getDurable().getIndex()).orElse(-1L)).toList();
+  }
+
   Optional<ArchiveState> findArchive() {
     return findState().flatMap(RetentionState::findArchive);
   }

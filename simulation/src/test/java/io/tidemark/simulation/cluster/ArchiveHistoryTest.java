@@ -27,6 +27,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -393,6 +394,24 @@ class ArchiveHistoryTest extends ArchiveScenario {
     assertThatThrownBy(() -> new InstanceSelector(createReader(), List.of()).requireOneSite(live))
         .hasMessageContaining("--instance");
     new InstanceSelector(createReader(), List.of(live.getFirst().keys().instance())).requireOneSite(live);
+  }
+
+  @Test
+  void idleLogOfFormat3IsOfTheSiteOfItsUpgradedCluster() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    Manifest orders = createReader().selectManifest(LOG_NAME, "");
+    List<Manifest> manifests = Stream.of(Optional.<ManifestWriter>empty(),
+        Optional.of(new ManifestWriter(0, Map.of(1, -5L), "", List.of())),
+        Optional.of(new ManifestWriter(0, Map.of(1, 5L), "", List.of())))
+        .map(writer -> new Manifest(orders.keys(), orders.descriptor(), orders.roots(), 0, List.of(), 0,
+            orders.access(), false, writer))
+        .toList();
+    var selector = new InstanceSelector(createReader(), List.of());
+
+    selector.requireOneSite(manifests.subList(0, 2));
+    assertThatThrownBy(() -> selector.requireOneSite(List.of(manifests.getFirst(), manifests.getLast())))
+        .hasMessageContaining("several sites");
   }
 
   @Test

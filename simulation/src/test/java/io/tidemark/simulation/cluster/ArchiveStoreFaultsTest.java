@@ -1,0 +1,198 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.Manifest;
+import io.tidemark.archive.Retirement;
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A store that is unavailable, outdated, full or damaged, and the remedies that the manual gives. */
+class ArchiveStoreFaultsTest extends ArchiveScenario {
+  @Test
+  void damagedNewestManifestAndAChangeOfLeaderKeepTheInstance() {
+    startWithLog(3);
+    rebootAllHosts();
+    appendAndArchive("a", 2);
+    cluster.getObjectStore().getObjects().get(listKeys("/manifests/").getLast())[20] ^= 1;
+
+    SimulatedNode leader = cluster.getNode(cluster.getNode(1).findStatus(log.logId()).orElseThrow().leaderId());
+    leader.kill();
+    cluster.runFor(TIMEOUT);
+    leader.start();
+    appendAndArchive("b", 1);
+
+    assertThat(createReader().listManifests(LOG_NAME)).hasSize(1);
+    assertThat(readArchive("")).containsExactly("a0", "a1", "b0");
+  }
+
+  @Test
+  void restoredDisksDoNotContinueAnInstanceWhoseManifestIsDamaged() {
+    startWithLog(3);
+    appendAndArchive("a", 1);
+    backUpAllNodes();
+    appendAndArchive("discarded", 2);
+    String instance = createReader().selectManifest(LOG_NAME, "").keys().instance();
+    cluster.getObjectStore().getObjects().get(listKeys("/manifests/").getLast())[20] ^= 1;
+
+    restoreDisksAndReboot();
+    appendAndArchive("b", 1);
+
+    assertThat(listKeys("/manifests/")).anyMatch(key -> !key.contains(instance + "/"));
+  }
+
+  @Test
+  void endMarkThatOnlyAnOlderCopyOfTheStoreHasIsStoredAgain() {
+    startWithLog(3);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("retain-bytes", "1MiB")));
+    appendAndArchive("a", 1);
+    Map<String, byte[]> objects = cluster.getObjectStore().getObjects();
+    Map<String, byte[]> olderObjects = new TreeMap<>(objects);
+    appendAndArchive("b", 1);
+    Map<String, byte[]> currentObjects = new TreeMap<>(objects);
+    objects.clear();
+    objects.putAll(olderObjects);
+
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", "")));
+    cluster.runFor(TIMEOUT);
+    assertThat(createReader().isClosed(createReader().selectManifest(LOG_NAME, ""))).isTrue();
+    objects.clear();
+    objects.putAll(currentObjects);
+    cluster.runFor(TIMEOUT);
+
+    assertThat(createReader().isClosed(createReader().selectManifest(LOG_NAME, ""))).isTrue();
+  }
+
+  /** Release 0.3.0 let another log's {@code archive-uri} create such a directory. */
+  @Test
+  void directoryAmongTheManifestsIsIgnored() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    ArchiveKeys keys = createReader().selectManifest(LOG_NAME, "").keys();
+    cluster.getObjectStore().getObjects()
+        .put(keys.getManifestDirectory() + ArchiveKeys.formatName(1L << 60, 1) + "/other/object", new byte[1]);
+
+    assertThat(readArchive("")).containsExactly("a0");
+    appendAndArchive("b", 1);
+
+    assertThat(createReader().listManifests(LOG_NAME)).extracting(Manifest::keys).containsExactly(keys);
+    assertThat(prepareRestore(Long.MAX_VALUE).endOffset()).isEqualTo(2);
+  }
+
+  @Test
+  void commandsCountTowardTheBudgetUntilTheyAreArchived() {
+    startWithLog(1);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "1MiB")));
+    appendAndArchive("a", 1);
+    cluster.getObjectStore().refuseRequests((_, _) -> true);
+
+    boolean isRefused = false;
+    for (int count = 0; count < 400 && !isRefused; count++) {
+      CompletableFuture<?> commands = CompletableFuture.allOf(IntStream.range(0, 50)
+          .mapToObj(_ -> cluster.client.commitCommand(log,
+              new ConsumerCommand.RegisterConsumer("c".repeat(100), 0, false, "o".repeat(200), "")))
+          .toArray(CompletableFuture[]::new));
+      cluster.runUntil("the commands", commands::isDone);
+      isRefused = commands.isCompletedExceptionally();
+      assertThat(getStoredBytes()).isLessThan(2 << 20);
+    }
+    assertThat(isRefused).isTrue();
+
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+    cluster.runFor(TIMEOUT);
+    appendAndArchive("b", 1);
+  }
+
+  @Test
+  void logLeavesAnInstanceThatLacksItsNewestObjectByATrimAndANewUri() {
+    startWithLog(1);
+    appendAndArchive("a", 4);
+    cluster.getObjectStore().getObjects().remove(listKeys("/entries/").getLast());
+    appendValue(log, "b");
+    cluster.runFor(TIMEOUT);
+
+    trimAndSweep(findState().orElseThrow().getLocalFloor().offset());
+    for (String uri : List.of("", SimulatedObjectStore.URI)) {
+      commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("archive-uri", uri)));
+    }
+    appendAndArchive("c", 1);
+
+    assertThat(readArchive("")).endsWith("a3", "b", "c0").isEqualTo(readFromFloor());
+  }
+
+  @Test
+  void enlargedStoreAppliesTheCutsThatWaitedForIt() {
+    startWithLog(1);
+    appendAndArchive("a", 4);
+    String firstKey = listKeys("/entries/").getFirst();
+    cluster.getObjectStore().refuseRequests((operation, _) -> operation == SimulatedObjectStore.Operation.PUT);
+    trimAndSweep(3);
+
+    cluster.getObjectStore().refuseRequests((_, _) -> false);
+    cluster.runFor(TIMEOUT);
+
+    assertThat(listKeys("/entries/")).doesNotContain(firstKey);
+  }
+
+  @Test
+  void removingThePinOfAKilledRestoreResumesTheDeletions() {
+    startWithLog(1);
+    appendAndArchive("a", 4);
+    String firstKey = listKeys("/entries/").getFirst();
+    ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
+    trimAndSweep(3);
+    assertThat(listKeys("/entries/")).contains(firstKey);
+
+    ArchiveRestore.removeOrigin(createReader(), restore.settings());
+    appendAndArchive("b", 1);
+    cluster.runFor(TIMEOUT);
+
+    assertThat(listKeys("/entries/")).doesNotContain(firstKey);
+  }
+
+  @Test
+  void instanceThatLostMarkersHaveEndedHasACompleteSuccessorAndCanBeRetired() {
+    startWithLog(1);
+    appendAndArchive("a", 4);
+    String firstKey = listKeys("/entries/").getFirst();
+    Manifest former = createReader().selectManifest(LOG_NAME, "");
+    cluster.getNode(1).losePower();
+    cluster.getNode(1).getMarkerStore().eraseMarker();
+    rebootAllHosts();
+    appendAndArchive("b", 1);
+
+    assertThat(Retirement.hasCompleteSuccessor(createReader(), former)).isTrue();
+    Retirement.retireInstance(createReader(), former);
+    trimAndSweep(3);
+
+    assertThat(readArchive("")).containsExactly("a3", "b0");
+    assertThat(listKeys("/entries/")).doesNotContain(firstKey);
+  }
+
+  @Test
+  void instanceWithDiscardedRecordsHasNoCompleteSuccessor() {
+    startWithLog(1);
+    appendAndArchive("a", 2);
+    backUpAllNodes();
+    appendAndArchive("discarded", 1);
+    Manifest former = createReader().selectManifest(LOG_NAME, "");
+    restoreDisksAndReboot();
+    appendAndArchive("b", 3);
+
+    assertThat(Retirement.hasCompleteSuccessor(createReader(), former)).isFalse();
+  }
+
+  private long getStoredBytes() {
+    var raft = cluster.getNode(1).findReplica(log.logId()).orElseThrow().getRaft();
+    return raft.getSegments().getLastStart().bytePosition() - raft.getSegments().getFirstStart().bytePosition();
+  }
+}
