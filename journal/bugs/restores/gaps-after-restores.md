@@ -6,6 +6,5 @@
 | --- | --- | --- |
 | A backup of format 3 is restored while one member is down. After ten minutes and a restart, a revoked user appends. `access confirm` is refused meanwhile | Until the format is raised, the [suspension](../../decisions/294-suspended-rights.md) exists only in memory, and an older restore is ignored | Store a restore that this release has seen in a file of the node |
 | After such a restore, a state checkpoint and a restart, a stale Kafka fetch is served | `KafkaReads.unrecordedSuspension` is in no checkpoint | The same |
-| `log delete` removes an unlisted partition with a consumer | `UnlistedPartitions.requireDiscarded` asks only the nodes of the restored catalog, and counts by the voters of a listed partition | Use the voters that the answers name, and count the unknown ones |
 
-**Test.** `KafkaReadsTest` shows the second, and `fault-tests/known-issues/deletion-overlooks-late-joined-voter.py` shows the third.
+**Test.** `KafkaReadsTest` shows the second.

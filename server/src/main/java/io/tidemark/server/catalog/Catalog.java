@@ -258,7 +258,8 @@ public final class Catalog {
             if (formatVersion >= FormatVersion.V4) {
               // After a restore, a partition is unlisted until it has a leader.
               LongStream.range(0, log.descriptor().partitionCount())
-                  .forEach(partition -> deleteLog(log.getFirstPartitionId() + partition));
+                  .map(partition -> log.getFirstPartitionId() + partition)
+                  .filter(logId -> !deletion.keptLogIds().contains(logId)).forEach(this::deleteLog);
             }
           });
           deleteLog(deletion.logId());

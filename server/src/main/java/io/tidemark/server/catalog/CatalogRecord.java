@@ -53,11 +53,15 @@ public sealed interface CatalogRecord {
   }
 
   /**
-   * Removes a log from the catalog, with all other partitions if it is one; from format 4 on also the unlisted ones.
-   * From format 3 on, the next log of its name starts at {@code endOffset}.
+   * Removes a log from the catalog, with all other partitions if it is one; from format 4 on also the unlisted ones,
+   * except for {@code keptLogIds}. From format 3 on, the next log of its name starts at {@code endOffset}.
    */
   @WireTag(2)
-  record LogDeleted(long logId, long endOffset) implements CatalogRecord {}
+  record LogDeleted(long logId, long endOffset, List<Long> keptLogIds) implements CatalogRecord {
+    public LogDeleted(long logId, long endOffset) {
+      this(logId, endOffset, List.of());
+    }
+  }
 
   /**
    * Removes a log whose listed replicas are all lost and empty. This is no proof of a deletion: the catalog may have

@@ -61,9 +61,10 @@ public record LogRemoval(NodeDirectory nodeDirectory, AsyncClient client, Metada
             .toList()))
         .thenCompose(_ -> copyLastDecision(log))
         .thenCompose(_ -> ConcurrentCalls.callEach(partitions, this::readEndOffset))
-        .thenCompose(endOffsets -> metadataLog.appendRecord(
-            new CatalogRecord.LogDeleted(log.getLogId(), endOffsets.stream().reduce(minEndOffset, Math::max)),
-            LogAdministration.STEP_TIMEOUT));
+        .thenCompose(endOffsets -> new UnlistedPartitions(nodeDirectory, client, metadataLog.getCatalog())
+            .listUnverifiedIds(log).thenApply(keptLogIds -> new CatalogRecord.LogDeleted(log.getLogId(),
+                endOffsets.stream().reduce(minEndOffset, Math::max), keptLogIds)))
+        .thenCompose(deletion -> metadataLog.appendRecord(deletion, LogAdministration.STEP_TIMEOUT));
   }
 
   /**

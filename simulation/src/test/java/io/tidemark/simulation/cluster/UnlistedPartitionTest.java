@@ -49,6 +49,38 @@ class UnlistedPartitionTest extends RestoreScenario {
   }
 
   @Test
+  void refusesDeletionWhileAVoterThatJoinedAfterTheBackupIsDown() {
+    Response.LogLocation unlisted = unlistPartition(0, List.of(1, 2, 6, 7, 11), List.of(11), 1);
+
+    assertThatThrownBy(this::deleteOrders).hasMessageContaining("[6, 7, 11]");
+
+    cluster.getNode(11).start();
+    cluster.pollUntil("both partitions are listed", () -> listLogs().size() == 2);
+    assertThat(readValues(resolveLog(unlisted.name()))).containsExactly("payment");
+  }
+
+  @Test
+  void refusesDeletionWhileOnlyASilentNodeCanNameTheVoters() {
+    List<Integer> voterIds = List.of(1, 2, STOPPED_NODE_ID, 11, 12);
+    unlistPartition(0, voterIds, List.of(STOPPED_NODE_ID, 11, 12), 2);
+
+    assertThatThrownBy(this::deleteOrders).hasMessageContaining("[9]");
+  }
+
+  /** No node of the restored catalog knows of the partition, so it cannot be told from a discarded one. */
+  @Test
+  void deletionKeepsAPartitionWhoseRemainingVotersAllJoinedAfterTheBackup() {
+    List<Integer> lateIds = List.of(11, 12, 13);
+    Response.LogLocation unlisted = unlistPartition(0, List.of(1, 2, 11, 12, 13), lateIds, 3);
+
+    deleteOrders();
+
+    lateIds.forEach(nodeId -> cluster.getNode(nodeId).start());
+    cluster.pollUntil("the partition is listed", () -> listLogs().size() == 1);
+    assertThat(readValues(resolveLog(unlisted.name()))).containsExactly("payment");
+  }
+
+  @Test
   void refusedEvictionNamesTheUnregistration() {
     unlistPartition(0, WAITING_VOTER_IDS);
 
@@ -64,15 +96,27 @@ class UnlistedPartitionTest extends RestoreScenario {
   }
 
   private Response.LogLocation unlistPartition(int partition, List<Integer> voterIds) {
+    return unlistPartition(partition, voterIds, List.of(STOPPED_NODE_ID), 0);
+  }
+
+  /** {@code lateNodeCount} nodes join after the backup. */
+  private Response.LogLocation unlistPartition(int partition, List<Integer> voterIds, List<Integer> stoppedIds,
+      int lateNodeCount) {
     startCluster(5, 10);
     moveLog(resolveLog("tidemark.metadata"), FOUNDER_IDS);
     backUpNodes(FOUNDER_IDS);
+    for (int count = 0; count < lateNodeCount; count++) {
+      cluster.addNode();
+    }
+    if (lateNodeCount > 0) {
+      cluster.pollUntil("the new nodes are listed", () -> cluster.listNodes().nodes().size() == 10 + lateNodeCount);
+    }
     awaitResult(cluster.client.getAsyncClient().createLog("orders", Map.of(), Optional.empty(), 2, TIMEOUT));
     Response.LogLocation unlisted = resolveLog("orders:" + partition);
     moveLog(unlisted, voterIds);
     moveLog(resolveLog("orders:" + (1 - partition)), List.of(4, 5, 6, 7, 8));
     appendValue(resolveLog(unlisted.name()), "payment");
-    cluster.getNode(STOPPED_NODE_ID).kill();
+    stoppedIds.forEach(nodeId -> cluster.getNode(nodeId).kill());
     FOUNDER_IDS.forEach(nodeId -> cluster.getNode(nodeId).losePower());
     restoreStoppedNodes();
     cluster.pollUntil("the other partition is listed again", () -> listLogs().size() == 1);
