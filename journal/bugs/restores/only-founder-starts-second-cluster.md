@@ -12,5 +12,9 @@ copy looks the same to the founder, so it would then wait for `log trust-disks`.
 **Test.** `IdentityTest.isolatedRestoredFounderDeniesNoExistingLog`.
 
 **On a new host.** `format` now requires `--new-cluster` of an only founder whose marker lists no peer. A loopback address
-is exempt, which keeps local scripts working: all its members share the host and so its marker. Such a founder still founds
-a second cluster if the marker is deleted too. Test: `NodeCommandsTest.formatOfOnlyFounderWithoutMarkerRequiresNewCluster`.
+is exempt, which keeps local scripts working: all its members share the host and so its marker. Without its marker,
+it needs the option if the host has a witness or a marker of another node of that cluster id. Tests:
+`NodeCommandsTest.formatOfOnlyFounderWithoutMarkerRequiresNewCluster`, `MainTest`.
+
+**Still open.** After a reboot and the loss of all nodes' markers, nothing that the configuration names differs from a first start.
+Requiring the option always would break every local script that follows the manual of 0.3.0.

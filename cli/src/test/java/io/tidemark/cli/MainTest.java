@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -68,7 +69,29 @@ class MainTest {
     assertThat(parseOutput().get("message").asString()).contains(file.toString(), expectedMessage);
   }
 
-  /** A known issue: an only founder with a loopback address needs no {@code --new-cluster}. */
+  @ParameterizedTest
+  @ValueSource(strings = {"witnesses/cluster-first/node-2-log-0", "markers/cluster-first/node-2.marker"})
+  void formatOfLoopbackFounderWithoutMarkerRequiresNewClusterIfPeerHasRun(String peerFileName) throws IOException {
+    Path config = Files.writeString(directory.resolve("founder.properties"), """
+        cluster-id=first
+        node-id=1
+        nodes=1@rack-a@127.0.0.1:7400
+        data-directory=data
+        marker-directory=markers
+        witness-directory=witnesses
+        """);
+    Path peerFile = directory.resolve(peerFileName);
+    Files.createDirectories(peerFile.resolveSibling(""));
+    Files.createFile(peerFile);
+
+    assertThat(executeCommand("format", "--config", config.toString())).isEqualTo(2);
+
+    assertThat(standardError.toString(UTF_8)).contains("nodes [2]", "--new-cluster");
+    assertThat(directory.resolve("data")).doesNotExist();
+    assertThat(executeCommand("format", "--config", config.toString(), "--new-cluster")).isZero();
+  }
+
+  /** A known issue: without the witnesses and markers of all nodes, the host looks as before its first cluster. */
   @Test
   void expectedToFailFormatOfLoopbackFounderWithoutMarkerFoundsNoSecondCluster() throws IOException {
     Path config = Files.writeString(directory.resolve("founder.properties"), """

@@ -5,6 +5,7 @@ import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -13,7 +14,8 @@ import picocli.CommandLine.Option;
     + "format a replacement disk: start the server on it, and it recovers from its peers.")
 public final class FormatCommand extends ConfiguredCommand {
   @Option(names = "--new-cluster", description = "For an only founder: confirm that no other node belongs to an "
-      + "earlier cluster of this cluster-id. Required unless its address is a loopback address.")
+      + "earlier cluster of this cluster-id. With a loopback address, only required if such nodes have run on this "
+      + "host.")
   private boolean isNewCluster;
 
   @Override
@@ -24,6 +26,12 @@ public final class FormatCommand extends ConfiguredCommand {
       throw createUsageError("node " + config.nodeId() + " is the only founder of cluster " + config.clusterId()
           + ", and cannot tell whether that exists on other hosts. To found it, add --new-cluster. To replace this "
           + "node's disk or host, start the server without formatting");
+    }
+    Set<Integer> localPeerIds = isNewCluster ? Set.of() : NodeProcess.listUnverifiedPeerIds(config);
+    if (!localPeerIds.isEmpty()) {
+      throw createUsageError("node " + config.nodeId() + " is the only founder of cluster " + config.clusterId()
+          + " and has no marker, but nodes " + localPeerIds + " of that cluster have run on this host. To found a new "
+          + "cluster, add --new-cluster. To replace this node's disk, start the server without formatting");
     }
     List<Integer> formerPeerIds = NodeProcess.format(config, isNewCluster).stream().map(NodeInfo::nodeId).toList();
     if (!formerPeerIds.isEmpty()) {

@@ -25,7 +25,9 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -66,6 +68,21 @@ public final class NodeProcess implements AutoCloseable {
   /** Returns the other members of an only founder's previous cluster, if this host's marker lists any. */
   public static List<NodeInfo> listFormerPeers(NodeConfig config) {
     return PersistentMarkerService.listFormerPeers(config, createMarkerStore(config));
+  }
+
+  /**
+   * Returns the other nodes of the cluster id that have run on this host, if this node is an only founder without a
+   * marker. They may have joined a cluster that it has founded.
+   */
+  public static SortedSet<Integer> listUnverifiedPeerIds(NodeConfig config) throws IOException {
+    SortedSet<Integer> nodeIds = new TreeSet<>();
+    FileMarkerStore markers = createMarkerStore(config);
+    if (config.nodes().size() == 1 && markers.readPersistentMarker().isEmpty()) {
+      nodeIds.addAll(markers.listNodeIds());
+      nodeIds.addAll(MappedDurabilityMarkerStore.listNodeIds(getWitnessDirectory(config), config.clusterId()));
+      nodeIds.remove(config.nodeId());
+    }
+    return nodeIds;
   }
 
   /** Returns the former peers that an only founder will wait for. With {@code isNewCluster}, it waits for none. */

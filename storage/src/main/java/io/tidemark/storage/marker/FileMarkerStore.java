@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -42,6 +43,11 @@ public final class FileMarkerStore implements PersistentMarkerStore {
   /** Returns the marker file, which need not exist. Blocks. */
   public Path getPath() {
     return getClusterDirectory().resolve("node-" + nodeId + ".marker");
+  }
+
+  /** Returns the ids of the cluster's nodes that have a marker on this host. Blocks. */
+  public Set<Integer> listNodeIds() throws IOException {
+    return MappedDurabilityMarkerStore.listNodeIds(getDirectory(), clusterId);
   }
 
   /** Deletes the markers of all nodes of the cluster, which must be stopped. Blocks. */

@@ -23,8 +23,12 @@ import java.nio.file.attribute.PosixFileAttributes;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +40,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class MappedDurabilityMarkerStore implements DurabilityMarkerStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(MappedDurabilityMarkerStore.class);
+  private static final Pattern NODE_FILE_NAME = Pattern.compile("node-(\\d{1,9})(?:-log-.*|\\.marker)");
   private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
   private static final VarHandle SELECTOR = MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
   private static final AtomicBoolean WARNED = new AtomicBoolean();
@@ -201,6 +206,16 @@ public final class MappedDurabilityMarkerStore implements DurabilityMarkerStore 
         || attributes.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {
       throw new IOException(directory + " must be a directory that this user owns and no other user can write to");
     }
+  }
+
+  /** Returns the ids of the cluster's nodes that have a witness or a marker in {@code directory}. Blocks. */
+  public static Set<Integer> listNodeIds(Path directory, String clusterId) throws IOException {
+    Path clusterPath = getClusterPath(directory, clusterId);
+    if (!Files.isDirectory(clusterPath)) {
+      return Set.of();
+    }
+    return new RealFileSystem(false).listDirectory(clusterPath).stream().map(NODE_FILE_NAME::matcher)
+        .filter(Matcher::matches).map(name -> Integer.valueOf(name.group(1))).collect(Collectors.toSet());
   }
 
   static Path getClusterPath(Path witnessDirectory, String clusterId) {
