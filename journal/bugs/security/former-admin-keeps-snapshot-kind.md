@@ -8,6 +8,12 @@ right. It could still replace the kind's snapshots if it had a consumer of that 
 **Fix.** The node marks a publication that needed no check of the kind, the manifest keeps that as `unrestricted`, and
 such a snapshot gives no ownership. The heuristic stays for snapshots from before format 4.
 
+For those, the first change of rights in format 4 keeps the grants that allowed every kind until then. An earlier snapshot of
+their users gives no ownership either (`StaleRightsTest`).
+
+**Still open.** A user who lost that right before the upgrade, or was in `admin-users`, left no trace. Its snapshot equals that of a job
+which publishes for others, so a refusal would stop such jobs at every upgrade.
+
 **Cost.** One byte per manifest, and one more field in its JSON.
 
 **Test.** `AccessControlTest.leavesNoSnapshotKindToFormerAdminWithConsumerOrWithoutRival`.

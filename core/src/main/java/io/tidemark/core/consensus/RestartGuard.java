@@ -83,6 +83,9 @@ final class RestartGuard {
       recordRollback();
       host.reportEvent(ReplicaEvent.RECOVERING, describeMissingProof());
     }
+    if (log.getHardState().copyCount() != durabilityMarkerStore.getCopyCount()) {
+      log.saveHardState(log.getHardState().withCopyCount(durabilityMarkerStore.getCopyCount()));
+    }
   }
 
   boolean isActive() {
@@ -331,7 +334,8 @@ final class RestartGuard {
     Optional<LogPosition> rollback = durabilityMarkerStore.readDurabilityMarker()
         .filter(durabilityMarker -> durabilityMarker.state() != DurabilityMarker.State.UNPROVEN)
         .map(durabilityMarker -> durabilityMarker.durable().chooseNewer(state.rollback().orElse(LogPosition.START)))
-        .or(state::rollback);
+        .or(state::rollback).or(() -> Optional.of(LogPosition.START)
+            .filter(_ -> !state.lost() && state.copyCount() < durabilityMarkerStore.getCopyCount()));
     boolean removed = durabilityMarkerStore.readDurabilityMarker()
         .filter(durabilityMarker -> durabilityMarker.state() == DurabilityMarker.State.REMOVED).isPresent();
     Optional<PersistentMarker> marker = durabilityMarkerStore.readPersistentMarker()
@@ -381,6 +385,8 @@ final class RestartGuard {
     if (log.getHardState().getActivation(config.nodeId()).nonce() != activationNonce) {
       storeOwnActivation(new LogPosition(durable.index(), log.getTerm(), durable.endOffset()));
     }
+    // After a kill, the witness would mark the settled disk as rolled back. Until the flush, the disk has that mark.
+    storeDurabilityMarker(DurabilityMarker.UNPROVEN);
     clearFault();
     if (log.getHardState().equals(log.getDurableHardState())) {
       activationState = new Active(activationState.getProof());

@@ -70,7 +70,8 @@ final class VoteTally {
 
   /** Returns whether the votes show that committed entries may be gone, which a power loss alone never does. */
   boolean showsRestore() {
-    return mayFollowRestore() && (isFullRestore()
+    boolean hasOriginalDisk = grants.values().stream().anyMatch(grant -> !grant.lost() && grant.rollback().isEmpty());
+    return mayFollowRestore() && (!hasOriginalDisk
         || !membership.isQuorum(voter -> hasGrant(voter, grant -> !grant.lost() && !hadNewerEntries(grant))));
   }
 

@@ -19,6 +19,11 @@ public interface DurabilityMarkerStore {
   /** Stores {@code marker} in the background, or never. */
   default void writePersistentMarker(PersistentMarker marker) {}
 
+  /** Returns how often the data directory has been copied, or 0 if the log ignores that. */
+  default int getCopyCount() {
+    return 0;
+  }
+
   /** Clears the durability marker of a deleted replica and releases its memory. The store is not used afterwards. */
   default void deleteDurabilityMarker() {
     clearDurabilityMarker();

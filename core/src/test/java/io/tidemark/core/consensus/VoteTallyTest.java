@@ -19,7 +19,8 @@ class VoteTallyTest {
   private static final Membership FIVE_VOTERS = Membership.createInitial(List.of(1, 2, 3, 4, 5));
   private static final LogPosition CANDIDATE_LAST = new LogPosition(20, 3, 100);
   private static final Map<Character, LogPosition> ROLLBACKS =
-      Map.of('N', new LogPosition(15, 7, 50), 'O', CANDIDATE_LAST, 'F', new LogPosition(30, 7, 0));
+      Map.of('N', new LogPosition(15, 7, 50), 'O', CANDIDATE_LAST, 'F', new LogPosition(30, 7, 0), 'C',
+          LogPosition.START);
 
   /** Each letter of {@code grants} is a vote of an active, recovering or lost voter, out of five. */
   @ParameterizedTest
@@ -92,6 +93,18 @@ class VoteTallyTest {
   }
 
   /** The first leader after a restore had sent its uncommitted records 6 to 9 to all voters. */
+  /** A copy (C) has no marker that shows whether it is current. */
+  @ParameterizedTest
+  @CsvSource({"CCCCC, true", "CCCLL, true", "CCNNC, true", "RRRRR, false", "CCRRR, false", "RRRLL, false",
+      "AAACC, false"})
+  void showsRestoreIfNoVoterHasItsOriginalDisk(String grants, boolean expectedRestore) {
+    VoteTally tally = new VoteTally(FIVE_VOTERS, CANDIDATE_LAST);
+    addGrants(tally, grants);
+
+    assertThat(tally.isWon()).isTrue();
+    assertThat(tally.showsRestore()).isEqualTo(expectedRestore);
+  }
+
   @Test
   void sharesOnlyRecordsThatTheRestoredDisksHad() {
     VoteTally tally = new VoteTally(FIVE_VOTERS, CANDIDATE_LAST);

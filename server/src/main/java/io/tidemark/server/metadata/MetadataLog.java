@@ -197,7 +197,7 @@ public final class MetadataLog implements SubscriptionListener {
       if (cursor.getOffset() == catalog.getNextOffset()) {
         CatalogRecord record = CatalogRecord.CODEC.decode(Objects.requireNonNull(cursor.copyValue()));
         if (record instanceof CatalogRecord.AccessChanged change) {
-          accessStore.applyRecord(cursor.getOffset(), change.record());
+          accessStore.applyRecord(cursor.getOffset(), change.record(), catalog.getFormatVersion());
         }
         updateCatalog(target -> target.applyRecord(record));
       }

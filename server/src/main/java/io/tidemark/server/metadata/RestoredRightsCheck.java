@@ -55,7 +55,7 @@ final class RestoredRightsCheck {
     if (runningCheck != null) {
       return runningCheck;
     }
-    if (!enforcesRights || queried && !needsSuspensionRecord()) {
+    if (!enforcesRights || queried && store.findUnrecordedRestore().isEmpty()) {
       return CompletableFuture.completedFuture(null);
     }
     CompletableFuture<?> step = queried ? appendSuspension() : queryRestore();
@@ -93,15 +93,11 @@ final class RestoredRightsCheck {
             - LeaderEpochIndex.getTimeSeconds(restore.id()) <= MAX_UPGRADE_DELAY.toSeconds();
   }
 
-  private boolean needsSuspensionRecord() {
-    return store.findUnrecordedRestore().isPresent() && metadataLog.getCatalog().getFormatVersion() >= FormatVersion.V4;
-  }
-
   private CompletableFuture<?> appendSuspension() {
     long restoreId = store.findUnrecordedRestore().orElseThrow();
-    // The records of all nodes have one token, so the first alone applies.
     var record = new AccessRecord(restoreId, client.getOptions().getActor(), client.getEventLoop().getTimeMillis(),
-        new AccessChange.SuspendRights(restoreId), 0, Optional.empty());
+        new AccessChange.SuspendRights(restoreId), 0, Optional.empty())
+        .adaptToFormat(metadataLog.getCatalog().getFormatVersion());
     return metadataLog.appendRecord(new CatalogRecord.AccessChanged(record), TIMEOUT);
   }
 }

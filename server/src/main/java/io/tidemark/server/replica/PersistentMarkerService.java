@@ -2,6 +2,7 @@ package io.tidemark.server.replica;
 
 import io.tidemark.core.log.DurabilityMarker;
 import io.tidemark.core.log.DurabilityMarkerStore;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.PersistentMarker;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.NodeInfo;
@@ -41,6 +42,7 @@ public final class PersistentMarkerService {
   private final Map<Long, PersistentMarker> currentMarkers = new ConcurrentHashMap<>();
   private final long newHostId;
   private final boolean storesHostId;
+  private final int copyCount;
   private volatile boolean dirty;
 
   // The remaining fields are used only on the event loop.
@@ -65,6 +67,7 @@ public final class PersistentMarkerService {
     stored = store.readPersistentMarker().filter(marker -> hasSameDataDirectory(marker, config)
         || hasSameAddress(marker, config));
     stored.ifPresent(marker -> marker.logs().forEach(log -> storedMarkers.put(log.logId(), log.marker())));
+    copyCount = CopyCounter.updateCount(environment.storage().fileSystem(), config.dataDirectory(), stored.isPresent());
   }
 
   /** Returns the other members of the cluster that an only founder last had in its data directory. Blocks. */
@@ -227,6 +230,12 @@ public final class PersistentMarkerService {
     public Optional<PersistentMarker> readPersistentMarker() {
       return Optional.ofNullable(currentMarkers.get(logId))
           .or(() -> findStoredMarker().map(_ -> storedMarkers.get(logId)));
+    }
+
+    /** Other logs detect such a restore by position tokens, which a current copy leaves valid. Rights have none. */
+    @Override
+    public int getCopyCount() {
+      return logId == LogDescriptor.METADATA_LOG_ID ? copyCount : 0;
     }
 
     @Override

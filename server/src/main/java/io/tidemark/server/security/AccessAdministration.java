@@ -60,19 +60,13 @@ final class AccessAdministration {
       return CompletableFuture.completedFuture(answer.get());
     }
     validateChange(request.change());
-    if (request.change() instanceof AccessChange.ConfirmRights && !policy.isSuspended()) {
-      return CompletableFuture.completedFuture(security.areRightsSuspended()
-          ? Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
-              "confirming the rights needs cluster format 4; start and upgrade all nodes, and retry")
-          : Response.DONE);
-    }
     Optional<AccessRecord.Sender> sender =
         metadata.getClusterFormat() < FormatVersion.V2 ? Optional.empty() : security.describeSender(identity);
     var record =
         new AccessRecord(request.token(), identity.getActor(), getTimeMillis.getAsLong(), request.change(), firstIndex,
             sender);
     // The record may have expired on its way into the log. It may also have been applied, and forgotten since.
-    return metadata.appendAccessRecord(record)
+    return metadata.appendAccessRecord(record.adaptToFormat(metadata.getClusterFormat()))
         .thenApply(_ -> policy.findCachedResponse(request.token(), firstIndex)
             .orElseGet(() -> sender.isEmpty() ? Response.DONE : describeRevocation(identity, request)));
   }

@@ -1,6 +1,7 @@
 package io.tidemark.server.security;
 
 import io.tidemark.core.state.CommandDeduplicationTable;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
@@ -31,7 +32,10 @@ final class AccessPolicy {
   /** The whole policy. Its encoding is a disk format. */
   record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests,
       CommandDeduplicationTable.Image stampedRequests, List<Quota> quotas, long changeMillis, boolean suspended,
-      List<Long> restoreIds) {}
+      List<Long> restoreIds, Optional<UpgradeGrants> upgradeGrants) {}
+
+  /** The grants that allowed every snapshot kind until the first record of format 4, at {@code timeMillis}. */
+  record UpgradeGrants(long timeMillis, List<Grant> grants) {}
 
   /** All of a user's grants with a wildcard share one key, so a check scans only those and one log's. */
   private record Key(String user, String logName) {
@@ -53,6 +57,7 @@ final class AccessPolicy {
   private volatile boolean suspended;
   /** The restores for which the rights have been suspended, oldest first. */
   private volatile List<Long> restoreIds = List.of();
+  private volatile Optional<UpgradeGrants> upgradeGrants = Optional.empty();
 
   /** Replaces the policy. A right that both have never lapses. */
   synchronized void restoreImage(Image image) {
@@ -71,6 +76,7 @@ final class AccessPolicy {
     stampedRequests.restoreImage(image.stampedRequests());
     suspended = image.suspended();
     restoreIds = image.restoreIds();
+    upgradeGrants = image.upgradeGrants();
   }
 
   /** Returns the offset that follows the last applied record. */
@@ -81,17 +87,30 @@ final class AccessPolicy {
   synchronized Image createImage() {
     return new Image(nextOffset, grants.values().stream().flatMap(Set::stream).toList(), List.copyOf(tokens.values()),
         List.copyOf(recentRequests), stampedRequests.createImage(), List.copyOf(quotas.values()), changeMillis,
-        suspended, restoreIds);
+        suspended, restoreIds, upgradeGrants);
   }
 
   /**
    * Applies the record at {@code offset}, and returns false if it or its request may have been applied before, or its
    * sender has lost the right.
    */
-  synchronized boolean applyRecord(long offset, AccessRecord record) {
-    if (offset < nextOffset || findCachedResponse(record.token(), record.firstIndex()).isPresent()
-        || record.sender().filter(sender -> !isAllowed(sender, record.change())).isPresent()) {
+  synchronized boolean applyRecord(long offset, AccessRecord record, int catalogFormat) {
+    AccessChange change = record.getEffectiveChange();
+    // A snapshot of an older release has the token of a suspension, but not its effect.
+    boolean isRepeated = change instanceof AccessChange.SuspendRights(long restoreId)
+        ? hasRecordedRestore(restoreId)
+        : findCachedResponse(record.token(), record.firstIndex()).isPresent();
+    // Older releases ignore a suspension, so before format 4 it refuses only the changes that they skip.
+    boolean refusesSenders = suspended && (catalogFormat >= FormatVersion.V4 || record.newerChange().isPresent());
+    if (offset < nextOffset || isRepeated
+        || record.sender().filter(sender -> refusesSenders || !isAllowed(sender, change)).isPresent()) {
       return false;
+    }
+    if (catalogFormat >= FormatVersion.V4 && upgradeGrants.isEmpty()) {
+      upgradeGrants = Optional.of(new UpgradeGrants(record.timeMillis(), grants.values().stream().flatMap(Set::stream)
+          .filter(grant -> grant.right() == Right.ADMIN
+              || grant.right() == Right.CHECKPOINT && grant.consumerPattern().equals(Grant.WILDCARD))
+          .toList()));
     }
     recentRequests.add(record.token());
     if (record.firstIndex() > 0) {
@@ -102,7 +121,7 @@ final class AccessPolicy {
     if (recentRequests.size() > REMEMBERED_REQUEST_COUNT) {
       recentRequests.remove(recentRequests.iterator().next());
     }
-    switch (record.change()) {
+    switch (change) {
       case AccessChange.AddGrant add -> addGrant(add.grant());
       case AccessChange.RemoveGrant remove -> removeGrant(remove.grant());
       case AccessChange.AddToken add -> {
@@ -130,6 +149,13 @@ final class AccessPolicy {
 
   boolean hasRecordedRestore(long restoreId) {
     return restoreIds.contains(restoreId);
+  }
+
+  /** Returns whether the user could publish every kind at that time, which no snapshot before format 4 records. */
+  boolean wasUnrestrictedAtUpgrade(String user, String logOrPartition, long timeMillis) {
+    return upgradeGrants.filter(upgrade -> timeMillis <= upgrade.timeMillis()).stream()
+        .flatMap(upgrade -> upgrade.grants().stream()).anyMatch(grant -> grant.user().equals(user)
+            && Grant.matchesPattern(grant.logPattern(), Partitions.getLogName(logOrPartition)));
   }
 
   /** Returns whether this policy has a grant or a token that {@code other} lacks. */
@@ -209,16 +235,14 @@ final class AccessPolicy {
 
   private boolean isAllowed(AccessRecord.Sender sender, AccessChange change) {
     Identity identity = sender.identity();
-    return !suspended && (identity.tokenId().isEmpty() || tokens.containsKey(identity.tokenId()))
+    return (identity.tokenId().isEmpty() || tokens.containsKey(identity.tokenId()))
         && (!sender.needsGrant() || isGranted(identity.name(), Permissions.forChange(change)));
   }
 
   private void suspendRights(long restoreId) {
-    if (!hasRecordedRestore(restoreId)) {
-      suspended |= grantCount + tokens.size() > 0;
-      restoreIds = Stream.concat(restoreIds.stream(), Stream.of(restoreId))
-          .skip(restoreIds.size() < REMEMBERED_RESTORE_COUNT ? 0 : 1).toList();
-    }
+    suspended |= grantCount + tokens.size() > 0;
+    restoreIds = Stream.concat(restoreIds.stream(), Stream.of(restoreId))
+        .skip(restoreIds.size() < REMEMBERED_RESTORE_COUNT ? 0 : 1).toList();
   }
 
   private void addGrant(Grant grant) {

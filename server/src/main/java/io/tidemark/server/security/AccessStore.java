@@ -6,6 +6,7 @@ import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.model.Grant;
+import io.tidemark.storage.fs.FileSystem;
 import io.tidemark.storage.io.StorageContext;
 import io.tidemark.storage.io.ValueFile;
 import java.io.IOException;
@@ -48,8 +49,7 @@ public final class AccessStore {
   /** Loads the stored copy, if there is one. {@code retryExecutor} delays the next attempt after a failed write. */
   public AccessStore(StorageContext storage, Path dataDirectory, Executor retryExecutor) throws IOException {
     this.retryExecutor = retryExecutor;
-    file = new ValueFile<>(storage.fileSystem(), dataDirectory.toAbsolutePath().resolve(FILE_NAME), "TMAC",
-        AccessPolicy.Image.class);
+    file = openFile(storage.fileSystem(), dataDirectory);
     executor = storage.maintenanceExecutor();
     file.readValue().ifPresent(image -> {
       policy.restoreImage(image);
@@ -57,16 +57,26 @@ public final class AccessStore {
     });
   }
 
+  /** Deletes the rights in a data directory that may be a restored backup, before a store loads them. Blocks. */
+  public static void deleteStoredCopy(FileSystem fileSystem, Path dataDirectory) throws IOException {
+    openFile(fileSystem, dataDirectory).deleteValue();
+  }
+
+  private static ValueFile<AccessPolicy.Image> openFile(FileSystem fileSystem, Path dataDirectory) {
+    return new ValueFile<>(fileSystem, dataDirectory.toAbsolutePath().resolve(FILE_NAME), "TMAC",
+        AccessPolicy.Image.class);
+  }
+
   /** Applies the record at {@code offset} of the metadata log. Records that the copy already covers are skipped. */
-  public synchronized void applyRecord(long offset, AccessRecord record) {
+  public synchronized void applyRecord(long offset, AccessRecord record, int catalogFormat) {
     AccessPolicy replaying = replayed;
     if (replaying != null) {
-      replaying.applyRecord(offset, record);
+      replaying.applyRecord(offset, record, catalogFormat);
     }
-    if (policy.applyRecord(offset, record)) {
+    if (policy.applyRecord(offset, record, catalogFormat)) {
       modified = true;
       if (complete) {
-        LOGGER.info("{} {}", record.actor(), describeChange(record.change()));
+        LOGGER.info("{} {}", record.actor(), describeChange(record.getEffectiveChange()));
       }
     }
   }

@@ -9,6 +9,7 @@ import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Quota;
 import io.tidemark.protocol.model.Right;
+import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.cluster.ClusterIdentity;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.quota.UserQuotas;
@@ -223,16 +224,18 @@ public final class NodeSecurity implements ConnectionGate {
         : Optional.of(createUnavailableFailure());
   }
 
-  boolean areRightsSuspended() {
-    return store.isSuspended();
-  }
-
   Quota getQuota(String user) {
     return Objects.requireNonNullElse(store.getPolicy().findQuota(user), Quota.createUnlimited(user));
   }
 
   List<String> listGrantedUsers() {
     return store.getPolicy().listGrantedUsers();
+  }
+
+  /** Returns whether the snapshot's publisher is known to have needed no check of its kind. */
+  boolean isUnrestricted(SnapshotInfo snapshot, String logName) {
+    return snapshot.unrestricted() || store.getPolicy()
+        .wasUnrestrictedAtUpgrade(Actors.getUserName(snapshot.actor()), logName, snapshot.timeMillis());
   }
 
   /** Returns whether the user is no admin of the log, and may checkpoint only some of its consumers, or none. */

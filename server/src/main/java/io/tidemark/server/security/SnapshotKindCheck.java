@@ -174,7 +174,8 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
 
   /** Returns the limited users who published the snapshots of {@code kind}, the latest first. */
   private Stream<String> listLimitedPublishers(List<SnapshotInfo> snapshots, String kind) {
-    return snapshots.reversed().stream().filter(snapshot -> snapshot.kind().equals(kind) && !snapshot.unrestricted())
+    return snapshots.reversed().stream()
+        .filter(snapshot -> snapshot.kind().equals(kind) && !security.isUnrestricted(snapshot, logName))
         .map(snapshot -> Actors.getUserName(snapshot.actor()))
         .filter(user -> security.isLimitedToOwnConsumers(Identity.ofUser(user), logName));
   }

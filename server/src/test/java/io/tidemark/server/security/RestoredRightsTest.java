@@ -8,8 +8,11 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
+import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.Right;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,40 +25,41 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A disk restore of the metadata log loses the revocations since the copy. */
 @Tag("long")
 class RestoredRightsTest {
+  private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
   private static final Grant REVOKED_GRANT = new Grant("former", Right.ADMIN, "*");
 
   private @TempDir Path directory;
 
   @Test
   void honorsNoRestoredRightUntilAdminUserConfirms() throws Exception {
-    try (var cluster = new SecureCluster(directory, 1, Map.of())) {
+    try (var cluster = new SecureCluster(directory, 3, Map.of())) {
       cluster.admin.getAdmin().createLog("orders");
       cluster.admin.getAccess().addGrant(REVOKED_GRANT);
       cluster.admin.getAccess().addGrant(new Grant("reader", Right.READ, "orders"));
       AccessAdmin.NewToken token = cluster.admin.getAccess().createToken("admin", Optional.empty());
 
       for (int restoreCount = 0; restoreCount < 2; restoreCount++) {
-        String backupName = "backup-" + restoreCount;
-        restartOnlyNode(cluster, data -> copyTree(data, directory.resolve(backupName)));
+        backUpNodes(cluster);
         assertThat(cluster.connectUser("reader").getAdmin().listConsumers("orders")).isEmpty();
         cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
         cluster.admin.getAccess().revokeToken(token.tokenId());
 
-        restartOnlyNode(cluster, data -> {
-          Files.move(data, directory.resolve(backupName + "-discarded"));
-          Files.move(directory.resolve(backupName), data);
-        });
+        restoreNodes(cluster);
 
         TidemarkClient former = cluster.connectUser("former");
         TidemarkClient tokenHolder = cluster.connectClient(cluster.createTokenCredentials(token.token()));
+        assertSuspendedOnEveryNode(cluster);
         assertSuspended(() -> former.getAdmin().trimLog("orders"));
         assertSuspended(former.getAccess()::confirmRights);
         assertSuspended(tokenHolder.getAccess()::confirmRights);
-        restartOnlyNode(cluster, _ -> {});
+        restartNodes(cluster, _ -> {});
+        assertSuspendedOnEveryNode(cluster);
         assertSuspended(() -> cluster.connectUser("reader").getAdmin().listConsumers("orders"));
 
         cluster.admin.getAccess().confirmRights();
@@ -64,45 +68,77 @@ class RestoredRightsTest {
     }
   }
 
-  /** A known issue: no file outside the copy of the host records the revocation. */
-  @Test
-  void expectedToFailHonorsNoRevokedRightAfterRestoreWithMarkers() throws Exception {
-    Path host = Files.createDirectory(directory.resolve("host"));
-    try (var cluster = new SecureCluster(host, 1, Map.of("marker-directory", host.resolve("markers").toString()))) {
+  /** No file outside the copy records the revocation. A reboot has erased the witnesses. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void suspendsRightsOnNewHostsOrAfterRestoreWithMarkers(boolean restoresMarkers) throws Exception {
+    Path markers = directory.resolve("markers");
+    Path markerBackup = directory.resolve("marker-backup");
+    try (var cluster = new SecureCluster(directory, 3, Map.of("marker-directory", markers.toString()))) {
       cluster.admin.getAccess().addGrant(REVOKED_GRANT);
-      restartOnlyNode(cluster, _ -> copyTree(host, directory.resolve("backup")));
+      backUpNodes(cluster, () -> copyTree(markers, markerBackup));
       cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
-      assertThat(isDenied(cluster, ErrorCode.ACCESS_DENIED)).isTrue();
 
-      restartOnlyNode(cluster, _ -> {
-        Files.move(host, directory.resolve("discarded"));
-        Files.move(directory.resolve("backup"), host);
+      restoreNodes(cluster, () -> {
+        discardTree(directory.resolve("witness"));
+        discardTree(markers);
+        if (restoresMarkers) {
+          Files.move(markerBackup, markers);
+        }
       });
 
-      // This call throws ACCESS_DENIED once the bug is fixed.
-      cluster.connectUser("former").getAccess().addGrant(new Grant("reader", Right.READ, "orders"));
-      assertThat(isDenied(cluster, ErrorCode.ACCESS_DENIED)).isFalse();
+      assertSuspendedOnEveryNode(cluster);
+      cluster.admin.getAccess().confirmRights();
+      assertAllowedOnEveryNode(cluster);
     }
   }
 
   @Test
-  void suspendsRightsOfCopyFromFormat3() throws Exception {
-    try (var cluster = new SecureCluster(directory, 1, Map.of(), FormatVersion.V3)) {
-      cluster.admin.getAdmin().createLog("orders");
+  void keepsRightsAfterRollingMoveToOtherDisksAndPowerLossWithoutMarkers() throws Exception {
+    Path markers = directory.resolve("markers");
+    try (var cluster = new SecureCluster(directory, 3, Map.of("marker-directory", markers.toString()))) {
       cluster.admin.getAccess().addGrant(REVOKED_GRANT);
-      restartOnlyNode(cluster, data -> copyTree(data, directory.resolve("backup")));
-      cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
-      cluster.setMaxFormatVersion(FormatVersion.CURRENT);
+      for (int nodeId : NODE_IDS) {
+        waitUntilLogsAreFlushed(cluster);
+        cluster.stopNode(nodeId);
+        Path data = cluster.getConfig(nodeId).dataDirectory();
+        copyTree(discardTree(data), data);
+        cluster.startNode(nodeId);
+      }
+      waitUntilLogsAreFlushed(cluster);
 
-      restartOnlyNode(cluster, data -> {
-        Files.move(data, directory.resolve("discarded"));
-        Files.move(directory.resolve("backup"), data);
+      restartNodes(cluster, _ -> {}, () -> {
+        discardTree(directory.resolve("witness"));
+        discardTree(markers);
       });
 
+      assertAllowedOnEveryNode(cluster);
+    }
+  }
+
+  /** With {@code restoredFormat} 3 the format is never raised, as while a member is down. */
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V3, FormatVersion.CURRENT})
+  void suspendsRightsOfCopyFromFormat3(int restoredFormat) throws Exception {
+    try (var cluster = new SecureCluster(directory, 3, Map.of(), FormatVersion.V3)) {
+      cluster.admin.getAdmin().createLog("orders");
+      cluster.admin.getAccess().addGrant(REVOKED_GRANT);
+      backUpNodes(cluster);
+      cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
+      cluster.setMaxFormatVersion(restoredFormat);
+
+      restoreNodes(cluster);
+
+      assertSuspendedOnEveryNode(cluster);
+      restartNodes(cluster, _ -> {});
+      assertSuspendedOnEveryNode(cluster);
       TidemarkClient former = cluster.connectUser("former");
       assertSuspended(() -> former.getAdmin().listConsumers("orders"));
       cluster.admin.getAccess().confirmRights();
       assertThat(former.getAdmin().listConsumers("orders")).isEmpty();
+      cluster.setMaxFormatVersion(FormatVersion.CURRENT);
+      restartNodes(cluster, _ -> {});
+      assertAllowedOnEveryNode(cluster);
     }
   }
 
@@ -131,20 +167,116 @@ class RestoredRightsTest {
     }
   }
 
+  /** The witness of node 1 matches its restored disk, since it has been down since the backup. */
+  @Test
+  void honorsNoRestoredRightOnNodeThatShowsNoRollback() throws Exception {
+    try (var cluster = new SecureCluster(directory, 3, Map.of())) {
+      cluster.admin.getAccess().addGrant(REVOKED_GRANT);
+      Path data = cluster.getConfig(1).dataDirectory();
+      assertAllowedOnEveryNode(cluster);
+      waitUntilLogsAreFlushed(cluster);
+      SecureCluster.waitUntil("the stored rights", () -> Files.exists(data.resolve("access")));
+      cluster.stopNode(1);
+      cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
+      List.of(2, 3).forEach(cluster::stopNode);
+      copyTree(discardTree(data), data);
+
+      cluster.startNode(1);
+
+      assertThat(isDenied(cluster, ErrorCode.REPLICA_UNAVAILABLE)).isTrue();
+    }
+  }
+
   private static boolean isDenied(SecureCluster cluster, ErrorCode code) {
-    return cluster.getNode(1).getSecurity().authorize(Identity.ofUser("former"), new Permission.Describe("orders"))
-        .join().filter(failure -> failure.code() == code).isPresent();
+    return findDenial(cluster, 1).filter(failure -> failure.code() == code).isPresent();
+  }
+
+  private static Optional<Failure> findDenial(SecureCluster cluster, int nodeId) {
+    return cluster.getNode(nodeId).getSecurity()
+        .authorize(Identity.ofUser("former"), new Permission.Describe("orders")).join();
+  }
+
+  /** No node may allow the request at any time, but one that has just started may be unavailable. */
+  private static void assertSuspendedOnEveryNode(SecureCluster cluster) throws Exception {
+    for (int nodeId : NODE_IDS) {
+      SecureCluster.waitUntil("node " + nodeId + " reports the suspension", () -> findDenial(cluster, nodeId)
+          .orElseThrow(() -> new AssertionError("node " + nodeId + " honors the revoked grant")).message()
+          .contains("'tidemark access confirm'"));
+    }
+  }
+
+  /** Reads the metadata log first, because a node without a majority decides by its stored rights. */
+  private static void assertAllowedOnEveryNode(SecureCluster cluster) throws Exception {
+    for (int nodeId : NODE_IDS) {
+      SecureCluster.waitUntil("node " + nodeId + " has read the rights",
+          () -> cluster.getNode(nodeId).getSecurity().refreshStore().join());
+      assertThat(findDenial(cluster, nodeId)).isEmpty();
+    }
+  }
+
+  private interface FileChange {
+    void apply() throws IOException;
   }
 
   private interface DirectoryChange {
     void apply(Path dataDirectory) throws IOException;
   }
 
-  /** With several nodes, a log would wait for trust if one of its voters had flushed nothing since the copy. */
-  private static void restartOnlyNode(SecureCluster cluster, DirectoryChange change) throws IOException {
-    cluster.stopNode(1);
-    change.apply(cluster.getConfig(1).dataDirectory());
-    cluster.startNode(1);
+  private static void backUpNodes(SecureCluster cluster, FileChange... otherChanges) throws Exception {
+    waitUntilLogsAreFlushed(cluster);
+    restartNodes(cluster, data -> copyTree(data, getBackupPath(data)), otherChanges);
+  }
+
+  private void restoreNodes(SecureCluster cluster, FileChange... otherChanges) throws Exception {
+    waitUntilLogsAreFlushed(cluster);
+    restartNodes(cluster, data -> {
+      discardTree(data);
+      Files.move(getBackupPath(data), data);
+    }, otherChanges);
+  }
+
+  private static void restartNodes(SecureCluster cluster, DirectoryChange change, FileChange... otherChanges)
+      throws IOException {
+    NODE_IDS.forEach(cluster::stopNode);
+    for (FileChange otherChange : otherChanges) {
+      otherChange.apply();
+    }
+    for (int nodeId : NODE_IDS) {
+      change.apply(cluster.getConfig(nodeId).dataDirectory());
+      cluster.startNode(nodeId);
+    }
+  }
+
+  /**
+   * A voter that has flushed nothing since its copy looks intact. The restore then looks like two faulty disks of
+   * three, and the log waits for {@code log trust-disks}.
+   */
+  private static void waitUntilLogsAreFlushed(SecureCluster cluster) throws Exception {
+    for (Response.LogLocation log : cluster.admin.getAdmin().listLogs()) {
+      // The query passes a barrier, so the first entry of the present term is committed.
+      cluster.admin.getAdmin().listConsumers(log.name());
+      waitUntilFlushed(cluster, log.name());
+    }
+    waitUntilFlushed(cluster, "tidemark.metadata");
+  }
+
+  private static void waitUntilFlushed(SecureCluster cluster, String logName) throws Exception {
+    SecureCluster.waitUntil("every voter of " + logName + " is active and has flushed every entry", () -> {
+      List<ReplicaStatus> reports = cluster.admin.getAdmin().getLogStatus(logName).replicas().stream()
+          .flatMap(replica -> replica.status().stream())
+          .filter(status -> status.state() == ReplicaStatus.State.ACTIVE && status.leaderId() != 0).toList();
+      return reports.size() == NODE_IDS.size() && reports.stream()
+          .flatMap(status -> Stream.of(status.durableIndex(), status.commitIndex())).distinct().count() == 1;
+    });
+  }
+
+  private static Path getBackupPath(Path dataDirectory) {
+    return dataDirectory.resolveSibling(dataDirectory.getFileName() + "-backup");
+  }
+
+  /** Moves the directory aside, and returns its new path. */
+  private Path discardTree(Path path) throws IOException {
+    return Files.move(path, Files.createTempDirectory(directory, "discarded").resolve("tree"));
   }
 
   private static void copyTree(Path source, Path target) throws IOException {

@@ -85,6 +85,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   private NodeSecurity security;
   private Runnable beforeAppend = () -> {};
   private int appliedCount;
+  private int catalogFormat = FormatVersion.V3;
   private boolean hasMajority = true;
   private CompletableFuture<Message> outcome = new CompletableFuture<>();
 
@@ -101,6 +102,7 @@ class StaleRightsTest implements MetadataPort, Connection {
     commitChange(new AccessChange.AddGrant(GRANT));
     commitChange(new AccessChange.AddToken("deploy", TOKEN_HASH, 0));
     readCommittedRecords(BARRIER_TIMEOUT);
+    catalogFormat = FormatVersion.CURRENT;
   }
 
   @AfterEach
@@ -244,7 +246,31 @@ class StaleRightsTest implements MetadataPort, Connection {
     assertThat(((Failure) declareKind("ledger")).isUnconfirmed()).isTrue();
   }
 
-  /** A known issue: before format 4, the snapshot of an admin is not marked as {@code unrestricted}. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void refusesKindThatAdminPublishedBeforeFormat4IfItIsRevokedAfterwards(boolean hasOwnConsumer) {
+    catalogFormat = FormatVersion.V3;
+    Grant adminGrant = new Grant("former", Right.ADMIN, "orders");
+    commitChange(new AccessChange.AddGrant(adminGrant));
+    commitChange(new AccessChange.AddGrant(new Grant("former", Right.SNAPSHOT, "orders")));
+    if (hasOwnConsumer) {
+      commitPublisherGrants("blue");
+      commitChange(new AccessChange.AddGrant(new Grant("former", Right.CHECKPOINT, "orders", "audit")));
+      declarerNames.add("audit");
+      addSnapshot("blue", false);
+    }
+    readCommittedRecords(BARRIER_TIMEOUT);
+    addSnapshot("former", false);
+    catalogFormat = FormatVersion.V4;
+
+    commitChange(new AccessChange.RemoveGrant(adminGrant));
+    readCommittedRecords(BARRIER_TIMEOUT);
+
+    Message publication = new LogRequest.Control(7, 1, "", new SnapshotCommand.BeginSnapshot(0, "ledger", 1));
+    assertFailure(sendRequest(Identity.ofUser("former"), publication), ErrorCode.ACCESS_DENIED);
+  }
+
+  /** A known issue: nothing records that the publisher was an admin, if it lost that right before format 4. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void expectedToFailRefusesKindThatFormerAdminPublishedBeforeFormat4(boolean hasOwnConsumer) {
@@ -315,7 +341,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   }
 
   private void commitChange(AccessChange change) {
-    committedRecords.add(new AccessRecord(change.hashCode(), "admin", 0, change, 0, Optional.empty()));
+    committedRecords.add(new AccessRecord(change.toString().hashCode(), "admin", 0, change, 0, Optional.empty()));
   }
 
   /** Returns the response, or the request if it has reached the node. */
@@ -347,7 +373,7 @@ class StaleRightsTest implements MetadataPort, Connection {
       return CompletableFuture.failedFuture(TidemarkException.of(ErrorCode.NO_QUORUM, "no majority"));
     }
     for (; appliedCount < committedRecords.size(); appliedCount++) {
-      store.applyRecord(appliedCount, committedRecords.get(appliedCount));
+      store.applyRecord(appliedCount, committedRecords.get(appliedCount), catalogFormat);
     }
     store.markCaughtUp();
     return CompletableFuture.completedFuture(null);

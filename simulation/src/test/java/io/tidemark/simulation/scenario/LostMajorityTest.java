@@ -2,7 +2,6 @@ package io.tidemark.simulation.scenario;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.Failure;
@@ -89,9 +88,8 @@ class LostMajorityTest extends Scenario {
     assertThat(getStatus(nodeC).state()).isEqualTo(expectedState);
   }
 
-  /** A known issue: the witness keeps the evidence of the erased disk until after the hard state's flush. */
   @Test
-  void expectedToFailKeepsTrustedDiskUnmarkedWhenKilledDuringActivation() {
+  void keepsTrustedDiskUnmarkedWhenKilledDuringActivation() {
     producer.appendRecord();
     cluster.awaitConvergence(logId);
     filter.isolateNodes(nodeA);
@@ -109,7 +107,7 @@ class LostMajorityTest extends Scenario {
     restartNode(nodeA);
 
     boolean isMarked = getRaft(nodeA).isRolledBack() && !getRaft(nodeA).isLost();
-    assertThatThrownBy(() -> assertThat(isMarked).isFalse()).isInstanceOf(AssertionError.class);
+    assertThat(isMarked).isFalse();
   }
 
   @Test

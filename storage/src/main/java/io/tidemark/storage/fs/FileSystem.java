@@ -49,6 +49,13 @@ public interface FileSystem {
     }
   }
 
+  /**
+   * @param creationNanos the birth time, which only a copy of the whole file system keeps. Where there is none, it is
+   *        the modification time
+   * @param machineId that of the host; empty if it has none, like most containers
+   */
+  record DirectoryIdentity(long creationNanos, String machineId) {}
+
   FileHandle openFile(Path file, OpenOption... options) throws IOException;
 
   /** Creates one directory, whose parent exists. Does nothing if the directory exists. */
@@ -58,6 +65,14 @@ public interface FileSystem {
 
   /** Returns the status of a file without opening it. */
   FileStatus getStatus(Path file) throws IOException;
+
+  /**
+   * Creates an empty directory if it is missing, and returns what distinguishes it from its copies. Does nothing in a
+   * file system that has no such attributes.
+   */
+  default Optional<DirectoryIdentity> identifyDirectory(Path directory) throws IOException {
+    return Optional.empty();
+  }
 
   /** Returns the names of the directory's entries in ascending order; {@link NotDirectoryException} for a file. */
   List<String> listDirectory(Path directory) throws IOException;

@@ -17,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,6 +85,15 @@ public final class RealFileSystem implements FileSystem {
   public boolean exists(Path path) {
     // A path whose status cannot be read must not pass as missing, which would be taken for lost data.
     return !Files.notExists(path);
+  }
+
+  @Override
+  public Optional<DirectoryIdentity> identifyDirectory(Path directory) throws IOException {
+    createDirectory(directory);
+    Path machineIdFile = Path.of("/etc/machine-id");
+    return Optional.of(new DirectoryIdentity(
+        Files.readAttributes(directory, BasicFileAttributes.class).creationTime().to(TimeUnit.NANOSECONDS),
+        Files.isReadable(machineIdFile) ? Files.readString(machineIdFile).strip() : ""));
   }
 
   @Override
