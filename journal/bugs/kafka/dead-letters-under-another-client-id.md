@@ -8,8 +8,8 @@
 
 **Fix.** A log that Connect's `connector-dlq-adminclient-` creates gets `allow-non-idempotent`.
 
-**Open** for a queue that exists already. That admin client then names no topic. Admitting every producer of its host would also admit source connectors without idempotence, and a retriable error does not hold the sink's checkpoint.
+A queue that exists already needed [another fix](dead-letters-lost-in-existing-queue.md).
 
 **Cost.** Any producer may write to that log without idempotence.
 
-**Test.** `ProduceTest.storesDeadLettersUnderAnyClientIdInAQueueThatConnectHasCreated`.
+**Test.** `DeadLetterTest.storesDeadLettersUnderAnyClientIdInAQueueThatConnectHasCreated`.

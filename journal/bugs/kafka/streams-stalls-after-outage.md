@@ -9,6 +9,6 @@ keeps that producer.
 
 **Fix.** A new epoch of a producer whose client id ends in `-StreamThread-N-producer` is accepted. Where the log still refuses it, the error is -1, which ends the thread visibly.
 
-**Cost.** A batch that the producer renumbers after a failed send can be stored twice, as the replay of Streams can store any record.
+**Regression.** A batch that the producer renumbered [was stored twice](streams-renumbers-stored-batch.md).
 
 **Test.** `ProduceTest.acceptsANewEpochOfStreamsWhichRepeatsItsRecordsOnPurpose`.

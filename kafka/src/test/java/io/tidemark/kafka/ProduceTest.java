@@ -26,7 +26,6 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.apache.kafka.common.compress.Compression;
-import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.InitProducerIdRequestData;
@@ -315,41 +314,6 @@ class ProduceTest {
         getPartition(client.<ProduceResponseData>call(createProduce(log, batch).setAcks((short) 1))).baseOffset())
         .isEqualTo(1);
     assertThat(cluster.getEndOffset(log)).isEqualTo(2);
-  }
-
-  @Test
-  void storesTheDeadLettersOfConnectAlsoAfterARefusedOne() {
-    cluster.getAdmin().updateSettings(log, Map.of("max-record-bytes", "1KiB"));
-    client.setClientId("connector-dlq-producer-exporter-0");
-
-    expectError(createBatch(-1, -1, -1, "a"), Errors.NONE, null);
-    expectError(createBatch(-1, -1, -1, "x".repeat(2_000)), Errors.MESSAGE_TOO_LARGE, "");
-    expectError(createBatch(-1, -1, -1, "b"), Errors.NONE, null);
-    assertThat(cluster.getEndOffset(log)).isEqualTo(2);
-  }
-
-  @Test
-  void storesDeadLettersUnderAnyClientIdInAQueueThatConnectHasCreated() {
-    log += "-dead-letters";
-    var topic = new CreateTopicsRequestData.CreatableTopic().setName(log).setNumPartitions(1)
-        .setReplicationFactor((short) -1);
-    topic.configs().add(new CreateTopicsRequestData.CreatableTopicConfig().setName("max-bytes").setValue("1MiB"));
-    CreateTopicsRequestData request = new CreateTopicsRequestData();
-    request.topics().add(topic);
-    client.setClientId("connector-dlq-adminclient-");
-    client.call(request);
-    client.setClientId("exports");
-
-    repeatUntil(() -> Requests.produceBatch(client, log, createBatch(-1, -1, -1, "a")).errorCode(),
-        errorCode -> errorCode == Errors.NONE.code());
-    assertThat(cluster.getEndOffset(log)).isOne();
-  }
-
-  @Test
-  void expectedToFailStoresDeadLettersUnderAnyClientIdInAnExistingLog() {
-    client.setClientId("exports");
-
-    expectError(createBatch(-1, -1, -1, "a"), Errors.INVALID_RECORD, "not idempotent");
   }
 
   @Test

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.ProducerWindow;
 import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.access.DeadLetterQueues;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.kafka.access.ProducerState;
@@ -17,6 +18,7 @@ import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
@@ -58,6 +60,7 @@ public final class ProduceHandler {
   private final EarlierBatches earlierBatches;
   private final ClientSoftware software;
   private final RedistributionGuard redistributionGuard;
+  private final RenumberingGuard renumberingGuard;
   private CompletableFuture<List<Partition<Outcome>>> lastRequest = CompletableFuture.completedFuture(List.of());
   /** Of the clients that name no software, only Sarama sends the first version with record batches. */
   private boolean isSarama;
@@ -71,6 +74,7 @@ public final class ProduceHandler {
     this.caller = caller;
     this.refusals = refusals;
     redistributionGuard = new RedistributionGuard(caller);
+    renumberingGuard = new RenumberingGuard(caller);
     earlierBatches = new EarlierBatches(caller);
     acksZeroProducer = new AcksZeroProducer(caller, producerIds);
   }
@@ -177,9 +181,21 @@ public final class ProduceHandler {
       CompletableFuture<Response> result = options.isTransactional()
           ? CompletableFuture.completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, NO_TRANSACTIONS))
           : submitWhenResolved(batch, location -> selectSubmission(options, location, batch.value(), header));
-      return result
-          .thenApply(response -> translateResponse(request, batch.formatKey(), options.acks(), header, response));
+      CompletableFuture<Outcome> outcome =
+          result.thenApply(response -> translateResponse(request, batch.formatKey(), options.acks(), header, response));
+      return isStreams(request) && header.producerId() >= 0
+          ? outcome.thenComposeAsync(found -> preventRenumbering(batch, header, found), caller.getChannel())
+          : outcome;
     });
+  }
+
+  /** The other permanent errors concern a producer that the log has forgotten, and checks by its timestamps. */
+  private CompletableFuture<Outcome> preventRenumbering(Partition<?> batch, ProducerHeader header, Outcome outcome) {
+    return switch (outcome.error()) {
+      case MESSAGE_TOO_LARGE, INVALID_RECORD, TOPIC_AUTHORIZATION_FAILED -> renumberingGuard
+          .selectError(batch, header, outcome.error()).thenApply(error -> new Outcome(error, -1, outcome.message()));
+      default -> CompletableFuture.completedFuture(outcome);
+    };
   }
 
   private CompletableFuture<Response> selectSubmission(Options options, Response.LogLocation location, ByteBuf bytes,
@@ -188,7 +204,20 @@ public final class ProduceHandler {
       return acksZeroProducer.submitBatch(location, bytes, header.recordCount(),
           options.acks() == 0 ? AcksZeroProducer.computeMaxStallNanos(options.timeoutMillis()) : Long.MAX_VALUE);
     }
-    return submitBatch(options.request(), location, bytes, header);
+    var queues = new DeadLetterQueues(caller);
+    if (header.producerId() >= 0 || software != ClientSoftware.JAVA || !queues.isSupported()) {
+      return submitBatch(options.request(), location, bytes, header);
+    }
+    bytes.retain();
+    return submitBatch(options.request(), location, bytes, header)
+        .thenCompose(response -> response instanceof Failure failure && failure.code() == ErrorCode.INVALID_ARGUMENT
+            ? queues.checkDeclaration(Partitions.getLogName(location.name()), failure)
+                .thenComposeAsync(checked -> checked instanceof Failure
+                    ? CompletableFuture.completedFuture(checked)
+                    : acksZeroProducer.submitBatch(location, bytes, header.recordCount(), Long.MAX_VALUE),
+                    caller.getChannel())
+            : CompletableFuture.completedFuture(response))
+        .whenComplete((_, _) -> bytes.release());
   }
 
   /**
@@ -232,7 +261,7 @@ public final class ProduceHandler {
     return Futures
         .chainResponse(caller.getChannel().submitRequest(new LogRequest.Inspect(logId, new Query.GetOffsets())),
             Response.Offsets.class, _ -> caller.describeProducer(logId, header.producerId())
-                .thenComposeAsync(state -> isStreams(request)
+                .thenComposeAsync(state -> isStreams(request) && caller.getClusterFormat() >= FormatVersion.V4
                     ? startStreamsEpoch(location, bytes, header, state.window())
                     : startEpoch(location, bytes, header, state), caller.getChannel()))
         .whenComplete((_, _) -> bytes.release());
@@ -244,7 +273,8 @@ public final class ProduceHandler {
 
   /**
    * After a failed send, Streams processes its uncommitted records again with the same producer and timestamps. That is
-   * no retry, so the epoch is accepted whatever it repeats. It is retried if an earlier batch is stored meanwhile.
+   * no retry, and {@link RenumberingGuard} excludes those, so the epoch is accepted whatever it repeats. It is retried
+   * if an earlier batch is stored meanwhile.
    */
   private CompletableFuture<Response> startStreamsEpoch(Response.LogLocation location, ByteBuf bytes,
       ProducerHeader header, ProducerWindow window) {

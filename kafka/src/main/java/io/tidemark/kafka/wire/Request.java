@@ -72,6 +72,11 @@ public final class Request extends FieldReader {
     return clientId.startsWith("adminclient-");
   }
 
+  /** Returns whether the client id is the default one with which Connect prepares a sink's dead letter queue. */
+  public boolean hasDeadLetterAdminId() {
+    return clientId.startsWith("connector-dlq-adminclient-");
+  }
+
   /** Skips a field of {@code length} bytes that the request has from {@code firstVersion} on. */
   public void skipSince(int firstVersion, int length) {
     if (version >= firstVersion) {
