@@ -70,26 +70,50 @@ class ReplacedGroupTest {
   }
 
   @Test
-  void doesNotWaitForAMemberThatHasClosedItsConnection() throws IOException {
+  void waitsForAMemberThatHasLostItsConnectionAlsoIfAClientWithItsHostAndIdJoins() throws IOException {
     cluster.getAdmin().rewindConsumer(log, GROUP, 0);
     waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
+    leaveGroup(fast, fastMember);
     slow.close();
+    fast.close();
+    connectClients();
 
-    assertThat(joinGroup(fast, GROUP, log).members()).hasSize(1);
+    fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
+    waitForSessionTimeout();
+
+    assertThat(describeGroup().groupState()).isEqualTo("PreparingRebalance");
   }
 
-  /** Neither member sends a heartbeat after error 25, and neither has a member id with which to join. */
+  @Test
+  void waitsForAMemberThatHasLostItsConnectionOnlyForItsPollInterval() throws IOException {
+    JoinGroupResponseData lost = slow.call(createJoin("other", "", log).setRebalanceTimeoutMs(500));
+    slow.call(Requests.createSync("other", lost));
+    cluster.getAdmin().rewindConsumer(log, "other", 0);
+    waitUntil(() -> sendHeartbeat(slow, "other", lost) == Errors.UNKNOWN_MEMBER_ID);
+    slow.close();
+
+    assertThat(joinGroup(fast, "other", log).members()).hasSize(1);
+  }
+
+  /** kafka-clients sends no heartbeat after error 22, but keeps its member id. */
   @Test
   void waitsForAMemberThatThePreviousCoordinatorHasToldToJoin() throws IOException {
     cluster.getAdmin().rewindConsumer(log, GROUP, 0);
-    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
-    assertThat(sendHeartbeat(fast, GROUP, fastMember)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    waitUntil(() -> sendHeartbeat(fast, GROUP, fastMember) == Errors.UNKNOWN_MEMBER_ID);
+    leaveGroup(fast, fastMember);
+    try (WireClient java = cluster.connectTo(1)) {
+      Requests.identifyAsJavaClient(java);
+      assertThat(sendHeartbeat(java, GROUP, slowMember)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    }
     restartNode();
 
     fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
     waitForSessionTimeout();
     assertThat(describeGroup().groupState()).isEqualTo("PreparingRebalance");
+    assertThat(slow.<JoinGroupResponseData>call(createJoin(GROUP, slowMember.memberId(), log)).errorCode())
+        .isEqualTo(Errors.UNKNOWN_MEMBER_ID.code());
     slow.send(createJoin(GROUP, "", log));
+
     assertThat(fast.<JoinGroupResponseData>receive().members()).hasSize(2);
   }
 

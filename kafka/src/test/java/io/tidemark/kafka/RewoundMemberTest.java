@@ -4,7 +4,6 @@ import static io.tidemark.kafka.Requests.commitOffset;
 import static io.tidemark.kafka.Requests.joinGroup;
 import static io.tidemark.kafka.Requests.sendHeartbeat;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.protocol.model.ConsumerInfo;
@@ -87,6 +86,7 @@ class RewoundMemberTest {
     cluster.getAdmin().rewindConsumer(log, group, 0);
     try (WireClient prober = cluster.connectTo(1)) {
       TestCluster.waitUntil(() -> sendHeartbeat(prober, group, member) == Errors.UNKNOWN_MEMBER_ID);
+      prober.call(Requests.createJoin(group, member.memberId(), log));
     }
     joinAs("librdkafka");
 
@@ -164,14 +164,11 @@ class RewoundMemberTest {
     reconnect();
     rewindAndRejoinAsKafkajs();
     assertThat(List.of(commit(1), commit(9))).containsOnly(Errors.ILLEGAL_GENERATION);
-
-    joinWith(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()));
-    assertThat(commit(9)).isEqualTo(Errors.NONE);
   }
 
-  /** A known issue: the refusal of an automatic commit causes a join, after which a retry's backoff can end. */
+  /** The refusal of an automatic commit causes a join, after which a retry's backoff can end. */
   @Test
-  void expectedToFailRefusesKafkajsRetryThatArrivesAfterTheSecondJoin() throws IOException {
+  void refusesKafkajsRetryThatArrivesAfterTheSecondJoin() throws IOException {
     client = cluster.connectTo(1);
     joinWith(Requests.createKafkajsJoin(group, log));
     // The commitOffsets() of offset 9 fails with this connection.
@@ -180,10 +177,8 @@ class RewoundMemberTest {
     assertThat(commit(1)).isEqualTo(Errors.ILLEGAL_GENERATION);
     joinWith(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()));
 
-    commit(9);
-
-    long checkpointOffset = cluster.getAdmin().listConsumers(log).getFirst().checkpointOffset();
-    assertThatThrownBy(() -> assertThat(checkpointOffset).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(commit(9)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    assertThat(cluster.getAdmin().listConsumers(log).getFirst().checkpointOffset()).isZero();
   }
 
   @Test
@@ -213,6 +208,8 @@ class RewoundMemberTest {
     joinWith(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()));
 
     assertThat(commit(9)).isEqualTo(Errors.ILLEGAL_GENERATION);
+    joinWith(Requests.createKafkajsJoin(group, log).setMemberId(member.memberId()));
+    assertThat(commit(9)).isEqualTo(Errors.NONE);
   }
 
   /** aiokafka names no software, and sends its session timeout in place of its poll interval. */
@@ -249,7 +246,8 @@ class RewoundMemberTest {
   }
 
   private void waitForRemoval() {
-    TestCluster.waitUntil(() -> sendHeartbeat(client, group, member) == Errors.UNKNOWN_MEMBER_ID);
+    TestCluster.repeatUntil(() -> sendHeartbeat(client, group, member),
+        List.of(Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION)::contains);
   }
 
   private void joinAs(String softwareName) {

@@ -27,7 +27,21 @@ final class CommitRetries {
   /** {@code sinceNanos} is the time of the last failure or join; before a join, retries may go to another node. */
   private record State(boolean mayRetry, long sinceNanos) {}
 
+  /** {@code startNanos} is the time of the first join after a failure, if {@code hasJoined}. */
+  record RetryPeriod(boolean hasJoined, long startNanos) {
+    static final RetryPeriod BEFORE_JOIN = new RetryPeriod(false, 0);
+
+    RetryPeriod withJoin(long nowNanos) {
+      return hasJoined ? this : new RetryPeriod(true, nowNanos);
+    }
+
+    boolean hasEnded(long nowNanos) {
+      return hasJoined && nowNanos - startNanos > MAX_RETRY_INTERVAL_NANOS;
+    }
+  }
+
   private final Map<Caller, State> states = new WeakHashMap<>();
+  private final Map<Caller, RetryPeriod> retryPeriods = new WeakHashMap<>();
   private final LongSupplier nanoClock;
 
   CommitRetries(LongSupplier nanoClock) {
@@ -39,9 +53,15 @@ final class CommitRetries {
     return state != null && state.mayRetry();
   }
 
+  /** Returns whether the backoff of a failed commit may not have ended, so that no refusal has ended its retries. */
+  synchronized boolean hasPendingRetry(Caller caller) {
+    RetryPeriod period = retryPeriods.get(caller);
+    return period != null && !period.hasEnded(nanoClock.getAsLong());
+  }
+
   synchronized void recordRequest(Caller caller, String memberId) {
     if (Group.isAssignedId(memberId) && !states.containsKey(caller)) {
-      putState(caller, true);
+      recordFailure(caller);
     }
   }
 
@@ -52,12 +72,13 @@ final class CommitRetries {
 
   synchronized void recordJoin(Caller caller) {
     putState(caller, mayRetry(caller));
+    retryPeriods.computeIfPresent(caller, (_, period) -> period.withJoin(nanoClock.getAsLong()));
   }
 
   synchronized void recordCommit(Caller caller, KafkaError error) {
     if (error == KafkaError.COORDINATOR_LOAD_IN_PROGRESS || error == KafkaError.NOT_COORDINATOR
         || error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION) {
-      putState(caller, true);
+      recordFailure(caller);
     }
   }
 
@@ -66,6 +87,13 @@ final class CommitRetries {
     State state = states.get(caller);
     if (state != null && state.mayRetry() && nanoClock.getAsLong() - state.sinceNanos() > MAX_RETRY_INTERVAL_NANOS) {
       putState(caller, false);
+    }
+  }
+
+  private void recordFailure(Caller caller) {
+    putState(caller, true);
+    if (caller.getSoftware() == ClientSoftware.UNNAMED) {
+      retryPeriods.put(caller, RetryPeriod.BEFORE_JOIN);
     }
   }
 

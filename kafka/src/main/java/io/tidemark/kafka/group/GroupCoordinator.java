@@ -11,11 +11,11 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.Refusals;
+import io.tidemark.kafka.wire.ApiKey;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Partition;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
@@ -34,7 +34,6 @@ import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +49,9 @@ public final class GroupCoordinator {
   private static final long MAX_RETAINED_BYTES = 64 << 20;
   private static final Set<ErrorCode> FENCING_CODES = Set.of(ErrorCode.CONSUMER_FENCED, ErrorCode.CONSUMER_EVICTED,
       ErrorCode.CONSUMER_EXISTS, ErrorCode.UNKNOWN_CONSUMER, ErrorCode.UNKNOWN_LOG);
+  /** A client stops its heartbeats on these errors, so the next coordinator must not expect any. */
+  private static final Set<KafkaError> NOTIFICATIONS =
+      Set.of(KafkaError.UNKNOWN_MEMBER_ID, KafkaError.ILLEGAL_GENERATION);
   /** kafka-console-consumer generates such an id for one run, and commits nothing under it. */
   private static final Pattern CONSOLE_GROUP_ID = Pattern.compile("console-consumer-[0-9]+");
 
@@ -74,16 +76,6 @@ public final class GroupCoordinator {
     groups = new GroupTable(eventLoop, lostMembers, predecessors, generations);
     store = new MembershipStore(cluster, metadataLog, groups, generations);
     eventLoop.execute(this::onTick);
-  }
-
-  /** Returns why {@code groupId} cannot name a consumer, or null. */
-  static @Nullable String validateGroupId(String groupId) {
-    try {
-      Names.requireValidName("group id", groupId);
-      return null;
-    } catch (IllegalArgumentException e) {
-      return e.getMessage();
-    }
   }
 
   CompletableFuture<Member.Joined> joinGroup(Caller caller, Request header, JoinRequest request) {
@@ -113,8 +105,11 @@ public final class GroupCoordinator {
         predecessors.recordJoin(caller, request);
       } else if (!group.hasMember(request.memberId())) {
         commitRetries.recordUnpromptedJoin(caller);
-        return CompletableFuture.completedFuture(onError.apply(refuseFormerMember(group, caller,
-            request.toMemberKey(), false)));
+        KafkaError refusal = refuseFormerMember(group, caller, request.toMemberKey(), ApiKey.JOIN_GROUP);
+        if (!request.claimsPartitions()) {
+          predecessors.recordJoin(caller, request);
+        }
+        return CompletableFuture.completedFuture(onError.apply(refusal));
       }
       KafkaError error =
           reserveBytes(request.estimateBytes()) ? group.checkJoin(request) : KafkaError.GROUP_MAX_SIZE_REACHED;
@@ -152,16 +147,16 @@ public final class GroupCoordinator {
 
   CompletableFuture<Member.Synced> syncGroup(Caller caller, MemberKey key, Map<String, byte[]> assignments) {
     Function<KafkaError, Member.Synced> onError = error -> new Member.Synced(error, Member.NO_BYTES);
-    return answerAfterStore(callMember(caller, key, false, onError,
+    return answerAfterStore(callMember(caller, key, ApiKey.SYNC_GROUP, onError,
         group -> reserveBytes(assignments.values().stream().mapToLong(bytes -> bytes.length).sum())
             ? group.syncMember(key, assignments)
             : CompletableFuture.completedFuture(onError.apply(KafkaError.GROUP_MAX_SIZE_REACHED))),
-        synced -> synced.error() == KafkaError.UNKNOWN_MEMBER_ID, onError);
+        synced -> NOTIFICATIONS.contains(synced.error()), onError);
   }
 
   /** Also starts a check of the group's consumers, whose result a later heartbeat reports. */
   CompletableFuture<KafkaError> recordHeartbeat(Caller caller, MemberKey key) {
-    return storeNotification(callMember(caller, key, true, Function.identity(), group -> {
+    return storeNotification(callMember(caller, key, ApiKey.HEARTBEAT, Function.identity(), group -> {
       KafkaError error = group.recordHeartbeat(key);
       if (error == KafkaError.NONE) {
         commitRetries.recordHeartbeat(caller);
@@ -236,8 +231,8 @@ public final class GroupCoordinator {
                     : CompletableFuture.completedFuture(finishCommit.apply(response)));
           }
           resetIfRecreated(group, location);
-          KafkaError error =
-              group.hasMember(key.memberId()) ? group.checkCommit(key) : refuseFormerMember(group, caller, key, false);
+          Supplier<KafkaError> refuseCommit = () -> refuseFormerMember(group, caller, key, ApiKey.OFFSET_COMMIT);
+          KafkaError error = group.hasMember(key.memberId()) ? group.checkCommit(key) : refuseCommit.get();
           if (error != KafkaError.NONE) {
             return CompletableFuture.completedFuture(error);
           }
@@ -253,7 +248,7 @@ public final class GroupCoordinator {
             KafkaError result = finishCommit.apply(response);
             if (CommitRetries.REFUSAL.equals(response)) {
               return startTimer(CommitRetries.REFUSAL_DELAY_NANOS).thenApply(_ -> {
-                member.hasRefusedRetry = true;
+                member.hasRefusedRetry = !commitRetries.hasPendingRetry(caller);
                 return KafkaError.ILLEGAL_GENERATION;
               });
             }
@@ -266,10 +261,10 @@ public final class GroupCoordinator {
               // Automatic commits hide the error, but clients report the refusal of the join that follows.
               group.resetGroup(KafkaError.UNKNOWN_MEMBER_ID);
             } else if (ConsumerLease.isRewindRefusal(response) && group.removeIfPolled(member)) {
-              return CompletableFuture.completedFuture(refuseFormerMember(group, caller, key, false));
+              return CompletableFuture.completedFuture(refuseCommit.get());
             }
             return CompletableFuture.completedFuture(
-                resetIfFenced(group, lease, response) ? refuseFormerMember(group, caller, key, false) : result);
+                resetIfFenced(group, lease, response) ? refuseCommit.get() : result);
           }, eventLoop);
         }));
   }
@@ -301,23 +296,22 @@ public final class GroupCoordinator {
     }, eventLoop);
   }
 
-  private <T> CompletableFuture<T> callMember(Caller caller, MemberKey key, boolean isHeartbeat,
+  private <T> CompletableFuture<T> callMember(Caller caller, MemberKey key, ApiKey api,
       Function<KafkaError, T> onError, Function<Group, CompletableFuture<T>> operation) {
     return callGroup(new Group.Subscriber(caller, List.of()), key.groupId(), key.memberId(), onError,
         group -> group.hasMember(key.memberId()) ? operation.apply(group)
-            : CompletableFuture.completedFuture(onError.apply(refuseFormerMember(group, caller, key, isHeartbeat))));
+            : CompletableFuture.completedFuture(onError.apply(refuseFormerMember(group, caller, key, api))));
   }
 
-  private KafkaError refuseFormerMember(Group group, Caller caller, MemberKey key, boolean isHeartbeat) {
-    KafkaError error = predecessors.recordRequest(caller, key, isHeartbeat);
+  private KafkaError refuseFormerMember(Group group, Caller caller, MemberKey key, ApiKey api) {
+    KafkaError error = predecessors.recordRequest(caller, key, api);
     return group.checkIdentity(key.memberId(), key.instanceId()) == KafkaError.FENCED_INSTANCE_ID
         ? KafkaError.FENCED_INSTANCE_ID
         : error;
   }
 
-  /** A client forgets its member id on this error, so the next coordinator must not expect its heartbeats. */
   private CompletableFuture<KafkaError> storeNotification(CompletableFuture<KafkaError> answer) {
-    return answerAfterStore(answer, KafkaError.UNKNOWN_MEMBER_ID::equals, Function.identity());
+    return answerAfterStore(answer, NOTIFICATIONS::contains, Function.identity());
   }
 
   /** Delays an answer that meets {@code condition} until the next coordinator would know the members' state. */
@@ -346,7 +340,7 @@ public final class GroupCoordinator {
   private <T> CompletableFuture<T> runAsCoordinator(String groupId, Function<KafkaError, T> onError,
       Supplier<CompletableFuture<T>> operation) {
     return CompletableFuture.completedFuture(groupId).thenComposeAsync(_ -> {
-      if (validateGroupId(groupId) != null) {
+      if (GroupIds.validateGroupId(groupId) != null) {
         return CompletableFuture.completedFuture(onError.apply(KafkaError.INVALID_GROUP_ID));
       }
       return store.awaitLoad().thenCompose(isLoaded -> isLoaded

@@ -6,6 +6,7 @@ import java.net.URLDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Maps Kafka's group ids, which may be any text, to consumer names. An id that is a valid name is its own consumer's.
@@ -39,5 +40,15 @@ final class GroupIds {
     String groupId = URLDecoder.decode(
         ESCAPE_SEQUENCE.matcher(consumerName.substring(PREFIX.length())).replaceAll("%$1"), StandardCharsets.UTF_8);
     return toConsumerName(groupId).equals(consumerName) ? groupId : consumerName;
+  }
+
+  /** Returns why {@code groupId} cannot name a consumer, or null. */
+  static @Nullable String validateGroupId(String groupId) {
+    try {
+      Names.requireValidName("group id", groupId);
+      return null;
+    } catch (IllegalArgumentException e) {
+      return e.getMessage();
+    }
   }
 }

@@ -44,7 +44,7 @@ final class Member {
   final ReplayEvidence replayEvidence = new ReplayEvidence();
   /** Whether kafkajs may repeat a commit from before this membership; see {@link CommitRetries}. */
   boolean mayRetryOldCommit;
-  /** Whether a commit was refused for that reason. A retry ends there, and only other commits lead to a join. */
+  /** Whether a commit was refused for that reason after the last possible retry, so that a join ends the doubt. */
   boolean hasRefusedRetry;
   private final long joinNanos;
   private KafkaMember stored;

@@ -18,7 +18,7 @@ public record MembershipHandler(Cluster cluster, GroupCoordinator coordinator, C
   private static final int GROUP_KEY_TYPE = 0;
 
   public CompletableFuture<Reply> handleFindCoordinator(Request request) {
-    String problem = GroupCoordinator.validateGroupId(GroupIds.toConsumerName(request.readString()));
+    String problem = GroupIds.validateGroupId(GroupIds.toConsumerName(request.readString()));
     if (request.getVersion() >= 1 && request.readByte() != GROUP_KEY_TYPE) {
       // The one code with which both the Java client and librdkafka stop at once and show the message.
       return CompletableFuture

@@ -50,7 +50,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
   public CompletableFuture<Reply> handleOffsetFetch(Request request) {
     String groupId = GroupIds.toConsumerName(request.readString());
     List<Partition<String>> partitions = request.readNullablePartitions(() -> groupId);
-    if (GroupCoordinator.validateGroupId(groupId) != null) {
+    if (GroupIds.validateGroupId(groupId) != null) {
       return CompletableFuture.completedFuture(createReply(List.of(), KafkaError.INVALID_GROUP_ID));
     }
     if (partitions == null) {

@@ -1,12 +1,13 @@
 package io.tidemark.kafka.group;
 
 import io.tidemark.kafka.access.Caller;
+import io.tidemark.kafka.wire.ApiKey;
+import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.catalog.KafkaMember;
 import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.server.security.Permission;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -56,7 +57,8 @@ final class Predecessors {
       return TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) > member.rebalanceTimeoutMillis()
           || switch (member.state()) {
             case ACTIVE, JOINING -> silenceMillis > member.sessionTimeoutMillis();
-            case NOTIFIED -> caller == null ? silenceMillis > MAX_SILENCE_MILLIS : !isConnected();
+            // A closed connection does not show that the client has stopped.
+            case NOTIFIED -> !isConnected() && silenceMillis > MAX_SILENCE_MILLIS;
           };
     }
   }
@@ -82,17 +84,21 @@ final class Predecessors {
   /** Call it before a reset removes {@code member}, which answers a request that waits. */
   void addMember(Member member) {
     KafkaMember stored = member.toStored();
-    boolean isNotified = member.isWaiting() && stored.state() == KafkaMember.State.ACTIVE;
+    if (member.isWaiting() && stored.state() == KafkaMember.State.ACTIVE) {
+      stored =
+          stored.withState(member.request.claimsPartitions() ? KafkaMember.State.NOTIFIED : KafkaMember.State.JOINING);
+    }
     long nowNanos = nanoClock.getAsLong();
-    putPredecessor(new Predecessor(isNotified ? stored.withState(KafkaMember.State.NOTIFIED) : stored, member.caller,
-        nowNanos, member.isWaiting() ? nowNanos : member.lastContactNanos));
+    putPredecessor(
+        new Predecessor(stored, member.caller, nowNanos, member.isWaiting() ? nowNanos : member.lastContactNanos));
   }
 
   /**
    * Records a request whose member id its group does not know, and returns its error. The heartbeats of an earlier
-   * coordinator's member only announce a rebalance, so that it keeps sending them.
+   * coordinator's member only announce a rebalance, so that it keeps sending them. kafka-clients treats error 22 like
+   * error 25, except that it keeps its member id, by which its join is recognized on any connection.
    */
-  KafkaError recordRequest(Caller caller, MemberKey key, boolean isHeartbeat) {
+  KafkaError recordRequest(Caller caller, MemberKey key, ApiKey api) {
     Predecessor found = getPredecessors(key.groupId()).get(key.memberId());
     if (found == null || !found.member.userName().equals(GroupTable.getUserName(caller))) {
       return Group.isAssignedId(key.memberId()) && streamInstances(caller, key).findAny().isPresent()
@@ -100,15 +106,20 @@ final class Predecessors {
           : KafkaError.UNKNOWN_MEMBER_ID;
     }
     KafkaMember.State state = found.member.state();
-    boolean keepsId = isHeartbeat && found.isRestored && state == KafkaMember.State.ACTIVE;
+    boolean keepsId = api == ApiKey.HEARTBEAT && found.isRestored && state == KafkaMember.State.ACTIVE;
     found.recordContact(caller, keepsId || state == KafkaMember.State.JOINING ? state : KafkaMember.State.NOTIFIED,
         nanoClock.getAsLong());
-    return keepsId ? KafkaError.REBALANCE_IN_PROGRESS : KafkaError.UNKNOWN_MEMBER_ID;
+    if (keepsId) {
+      return KafkaError.REBALANCE_IN_PROGRESS;
+    }
+    return api != ApiKey.JOIN_GROUP && caller.getSoftware() == ClientSoftware.JAVA
+        ? KafkaError.ILLEGAL_GENERATION
+        : KafkaError.UNKNOWN_MEMBER_ID;
   }
 
   /**
-   * Records that a client joins without a member id, which it does between two batches. On a new connection it is
-   * taken for one of the clients with its hash, and last for one that may process records.
+   * Records that a client joins without partitions, which it does between two batches. On a new connection it may be
+   * another client with the same hash, so it is not taken for one that may process records.
    */
   void recordJoin(Caller caller, JoinRequest request) {
     Map<String, Predecessor> group = getPredecessors(request.groupId());
@@ -119,9 +130,9 @@ final class Predecessors {
     String instanceHash = Member.hashInstanceId(request.instanceId());
     group.values().stream().filter(found -> caller.equals(found.caller)).findAny()
         .or(() -> group.values().stream()
-            .filter(found -> found.member.state() != KafkaMember.State.ACTIVE && !found.isConnected()
+            .filter(found -> found.member.state() == KafkaMember.State.JOINING && !found.isConnected()
                 && found.member.clientHash() == clientHash && found.member.instanceHash().equals(instanceHash))
-            .min(Comparator.comparing(found -> found.member.state() == KafkaMember.State.NOTIFIED)))
+            .findAny())
         .ifPresent(found -> found.recordContact(caller, KafkaMember.State.JOINING, nanoClock.getAsLong()));
   }
 
