@@ -83,11 +83,6 @@ final class RequestDispatcher implements Dispatcher {
   }
 
   @Override
-  public void recordOverlap() {
-    produce.recordOverlap();
-  }
-
-  @Override
   public boolean isClosed() {
     return caller.getChannel().isClosed();
   }

@@ -146,11 +146,6 @@ public final class ProduceHandler {
     return log == null || log.partitionCount() > 1;
   }
 
-  /** A client that awaits each response sends the next request early only after a timeout. */
-  public void recordOverlap() {
-    redistributionGuard.recordOverlap();
-  }
-
   static ProducerHeader readHeader(ByteBuf batch) {
     return batch.readableBytes() < RecordBatches.HEADER_BYTES
         ? ProducerHeader.UNKNOWN
@@ -162,7 +157,9 @@ public final class ProduceHandler {
     hasLostClaim = false;
     return redistributionGuard.checkRequest(batches).thenCompose(response -> response instanceof Failure failure
         ? CompletableFuture.completedFuture(batches.stream()
-            .map(batch -> batch.withValue(new Outcome(KafkaError.NOT_LEADER_OR_FOLLOWER, -1, failure.message())))
+            .map(batch -> batch.withValue(new Outcome(failure.code() == ErrorCode.SESSION_EXPIRED
+                ? KafkaError.PRODUCER_FENCED
+                : KafkaError.NOT_LEADER_OR_FOLLOWER, -1, failure.message())))
             .toList())
         : submitAll(options, batches)).thenApplyAsync(outcomes -> {
           if (outcomes.stream().anyMatch(outcome -> outcome.value().error() != KafkaError.NONE)) {
@@ -200,9 +197,12 @@ public final class ProduceHandler {
 
   private CompletableFuture<Response> selectSubmission(Options options, Response.LogLocation location, ByteBuf bytes,
       ProducerHeader header) {
-    if (options.acks() == 0 || isDeadLetter(options.request(), header)) {
-      return acksZeroProducer.submitBatch(location, bytes, header.recordCount(),
-          options.acks() == 0 ? AcksZeroProducer.computeMaxStallNanos(options.timeoutMillis()) : Long.MAX_VALUE);
+    if (options.acks() == 0) {
+      return acksZeroProducer.submitInOrder(location, options.request().getClientId(), bytes, header.recordCount(),
+          AcksZeroProducer.computeMaxStallNanos(options.timeoutMillis()));
+    }
+    if (isDeadLetter(options.request(), header)) {
+      return acksZeroProducer.submitBatch(location, bytes, header.recordCount(), Long.MAX_VALUE);
     }
     var queues = new DeadLetterQueues(caller);
     if (header.producerId() >= 0 || software != ClientSoftware.JAVA || !queues.isSupported()) {
