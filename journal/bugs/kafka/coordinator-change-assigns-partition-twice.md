@@ -16,7 +16,6 @@ join, and slow members of groups of over 15.
 **Cost.** One record in the metadata log per rebalance, on which joins wait. After a change of coordinator a group waits for the session timeout of a member that died too, as on Kafka, or for the
 rebalance timeout of one that died after it was told to join. Until the cluster has format 4, nothing is stored and nothing waits.
 
-**Limit.** A client that was told to join sends nothing until its batch ends, so it counts as stopped once it closes its connection, or once a new client with its user, host and client id joins the next
-coordinator. Kafka does not wait for such a client at all.
+**Limit.** A client that was told to join counted as stopped once its connection closed. That [was fixed later](member-overlaps-after-lost-connection.md).
 
 **Test.** `ReplacedGroupTest`, `KafkaMembershipTest`.

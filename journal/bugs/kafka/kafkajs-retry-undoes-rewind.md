@@ -15,7 +15,7 @@ makes kafkajs join again and start over, after which it is accepted.
 
 **Cost.** If a rewind or a restore coincides with such a fault, a consumer repeats its first batch.
 
-**Limit.** An application that mixes both kinds of commit, with a `maxRetryTime` above the recommended second, can still have a retry that outlives that join.
+**Limit.** A retry that outlived that join needed [another fix](kafkajs-mixed-commits-undo-rewind.md).
 
 **The fault test.** `KafkaFaultsSuite` once failed `CHECKPOINT_INTEGRITY` under load: after a join, kafkajs delivered its old position instead of the checkpoint. Holding one fetch across a transfer and then
 failing it with error 6 reproduces that, though the original run cannot confirm the cause. No response prevents it, so the driver now drops a batch that was fetched before a join. The checker is

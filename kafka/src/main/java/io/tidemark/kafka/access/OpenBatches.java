@@ -15,8 +15,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * The unanswered batches with acks=0 on this node, and the wait for those on others. Such a client moves to another
- * broker without waiting for anything, so its new connection must let the batches of the former one finish first. Clients
- * that share their user, host and client id also wait for each other, which loses nothing. Thread-safe.
+ * broker without waiting for anything, so its new connection must let the batches of the former one finish first.
+ * Clients that share their user, host and client id also wait for each other, which loses nothing. Thread-safe.
  */
 public final class OpenBatches {
   /** A node stores no batch later than this after it has begun to send it. */
