@@ -52,8 +52,10 @@ public final class RetentionPlanner {
     }
     boolean isAwaitingBudget = input.mayAwaitBudget()
         && (data.archive.isPresent() || canGrow());
+    // If the disks had room, a larger budget is only late. Nobody is then evicted for as long as appends fit.
+    boolean mayStillGrow = canGrow() && !exceedsRefusalThreshold(0);
     return planPrefixTruncation().or(this::planRefusalEnd)
-        .or(() -> isAwaitingBudget ? Optional.empty() : planEviction().or(this::planRefusalStart));
+        .or(() -> isAwaitingBudget || mayStillGrow ? Optional.empty() : planEviction().or(this::planRefusalStart));
   }
 
   /** Returns an operator's trim with the leader's facts for its decision record. */

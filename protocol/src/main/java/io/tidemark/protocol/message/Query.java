@@ -100,9 +100,17 @@ public sealed interface Query {
   @WireTag(95)
   record FindStart(String consumerName) implements RetentionQuery {}
 
-  /** Answered with {@link RetentionResponse.Usage}. */
+  /**
+   * Answered with {@link RetentionResponse.Usage}.
+   *
+   * @param abortsSilentUploads whether another log needs the space of {@link RetentionResponse.Usage#silentUploadBytes}
+   */
   @WireTag(17)
-  record GetUsage() implements RetentionQuery {}
+  record GetUsage(boolean abortsSilentUploads) implements RetentionQuery {
+    public GetUsage() {
+      this(false);
+    }
+  }
 
   /** Fails, retriably, while a deleted log's archive lacks the deletion. Needs format 3. */
   @WireTag(227)

@@ -25,12 +25,25 @@ public sealed interface RetentionResponse extends Response {
    * @param uncountedBytes the part of the decision pages that does not count toward the budget
    * @param requestedBytes the lowest budget that admits a waiting append or upload, or 0; above {@code maxBytes}
    *        only for an upload
+   * @param firstObsoleteFlag with the next two, what release 0.2.0 sends in this position; never read
+   * @param silentUploadBytes the size of the open uploads whose clients have been silent for several seconds
    */
   @WireTag(151)
   record Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
       long fencingToken, boolean canGrow, boolean deleted, long uncountedBytes,
-      long requestedBytes) implements RetentionResponse {
-    // Release 0.2.0 sends three more booleans, which a new component must skip.
+      long requestedBytes, boolean firstObsoleteFlag, boolean secondObsoleteFlag, boolean thirdObsoleteFlag,
+      long silentUploadBytes) implements RetentionResponse {
+    /** Describes a log without a silent upload. */
+    public Usage(long budgetBytes, long maxBytes, long usedBytes, long pinnedBytes, long appendBytesPerSecond,
+        long fencingToken, boolean canGrow, boolean deleted, long uncountedBytes, long requestedBytes) {
+      this(budgetBytes, maxBytes, usedBytes, pinnedBytes, appendBytesPerSecond, fencingToken, canGrow, deleted,
+          uncountedBytes, requestedBytes, false, false, false, 0);
+    }
+
+    public Usage withSilentUploadBytes(long sizeBytes) {
+      return new Usage(budgetBytes, maxBytes, usedBytes, pinnedBytes, appendBytesPerSecond, fencingToken, canGrow,
+          deleted, uncountedBytes, requestedBytes, false, false, false, sizeBytes);
+    }
   }
 
   /** What every partition of a log takes from partition 0 before a cut. The declarations are ordered by name. */

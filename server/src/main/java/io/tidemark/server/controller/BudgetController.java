@@ -165,8 +165,11 @@ final class BudgetController {
       }
       return isFenced;
     };
+    List<TrackedLog> uploaders =
+        tracked.stream().filter(log -> !log.isUnavailable() && log.getUsage().silentUploadBytes() > 0).toList();
     for (int index = 0; index < tracked.size(); index++) {
-      adjustBudget(tracked.get(index), allocations.get(index), mayGrow, mayShrink);
+      SpaceDivision.Allocation allocation = reclaimSilentUploads(tracked.get(index), allocations.get(index), uploaders);
+      adjustBudget(tracked.get(index), allocation, mayGrow, mayShrink);
     }
     answerRequests(requests, allocations.subList(allocations.size() - requests.size(), allocations.size()), mayGrow);
     nodeIdsToFence.stream().flatMap(nodeId -> logs.getLogsOn(nodeId).stream()).filter(log -> !log.isFenced()).toList()
@@ -204,6 +207,19 @@ final class BudgetController {
         .filter(log -> !log.isConfirmed() && !log.isUnavailable()).toList();
     unconfirmed.forEach(log -> callLog(log, null, true));
     return unconfirmed.isEmpty();
+  }
+
+  /** Aborts the silent uploads of the neighbors of a log that lacks space. That log then waits, and does not evict. */
+  private SpaceDivision.Allocation reclaimSilentUploads(TrackedLog log, SpaceDivision.Allocation allocation,
+      List<TrackedLog> uploaders) {
+    if (uploaders.isEmpty() || !log.needsMoreThan(allocation.targetBytes())) {
+      return allocation;
+    }
+    List<TrackedLog> neighbors = uploaders.stream().filter(uploader -> !uploader.equals(log)
+        && !Collections.disjoint(uploader.getEntry().listHosts(), log.getEntry().listHosts())).toList();
+    neighbors.forEach(neighbor -> callLog(neighbor, null, new Query.GetUsage(true), true));
+    return new SpaceDivision.Allocation(allocation.targetBytes(), allocation.nextBytes(),
+        allocation.canGrow() || !neighbors.isEmpty());
   }
 
   private void adjustBudget(TrackedLog log, SpaceDivision.Allocation allocation, Predicate<List<Integer>> mayGrow,
@@ -288,6 +304,11 @@ final class BudgetController {
    * @param needsRound whether a round follows even if the answer is nothing new
    */
   private void callLog(TrackedLog log, PolicyCommand.@Nullable SetBudget command, boolean needsRound) {
+    callLog(log, command, new Query.GetUsage(), needsRound);
+  }
+
+  private void callLog(TrackedLog log, PolicyCommand.@Nullable SetBudget command, Query.GetUsage usageQuery,
+      boolean needsRound) {
     // Calls to silent logs last until their timeout, and must leave room for the others.
     boolean isAtLimit = callCount >= (log.isSilent() ? MAX_CALL_COUNT / 2 : MAX_CALL_COUNT);
     if (!log.canBeCalled(lastRoundNanos) || isAtLimit) {
@@ -303,7 +324,7 @@ final class BudgetController {
       log.recordCommand(command);
       committed = context.client.commitCommand(location, command, ControllerContext.CALL_TIMEOUT);
     }
-    var query = new LogRequest.Inspect(location.logId(), new Query.GetUsage());
+    var query = new LogRequest.Inspect(location.logId(), usageQuery);
     context.onResponse(
         committed.thenCompose(_ -> context.client.callLeader(location, query, ControllerContext.CALL_TIMEOUT)),
         response -> {

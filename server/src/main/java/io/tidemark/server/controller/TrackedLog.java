@@ -173,7 +173,7 @@ final class TrackedLog {
         : SpaceDivision.hasAmpleRoom(budgetBytes, reported.usedBytes(), reported.appendBytesPerSecond());
     return hasRoom && !isUnavailable() && budgetBytes == usage.budgetBytes() && reported.maxBytes() == usage.maxBytes()
         && reported.fencingToken() == usage.fencingToken() && reported.uncountedBytes() == usage.uncountedBytes()
-        && reported.requestedBytes() == 0 && usage.requestedBytes() == 0
+        && reported.requestedBytes() == 0 && usage.requestedBytes() == 0 && reported.silentUploadBytes() == 0
         && Math.max(reported.usedBytes(), usage.usedBytes()) <= budgetBytes;
   }
 
@@ -198,7 +198,8 @@ final class TrackedLog {
       unconfirmedBytes = 0;
     }
     if (usage.pinnedBytes() >= peakPinnedBytes || nanoTime - peakNanos > PEAK_LIFETIME_NANOS) {
-      peakPinnedBytes = usage.pinnedBytes();
+      // An abandoned upload is no reason to keep space for hours.
+      peakPinnedBytes = Math.max(0, usage.pinnedBytes() - usage.silentUploadBytes());
       peakNanos = nanoTime;
     }
   }
@@ -230,6 +231,12 @@ final class TrackedLog {
   /** Returns the smallest budget with which the log keeps everything that it must keep. */
   long getRequiredBytes() {
     return SpaceDivision.computeRequiredBytes(usage.maxBytes(), getBudgetBytes(), usage.pinnedBytes());
+  }
+
+  /** Returns whether a sharing log would be near its eviction threshold, or refuse a request, with this budget. */
+  boolean needsMoreThan(long budgetBytes) {
+    return usage.maxBytes() == 0 && !isUnavailable() && (usage.requestedBytes() > budgetBytes
+        || SpaceDivision.computeRequiredBytes(0, Long.MAX_VALUE, usage.pinnedBytes()) > budgetBytes);
   }
 
   /** {@code shortageBytes} is what the log's nodes lack; a fixed log releases it from its excess. */

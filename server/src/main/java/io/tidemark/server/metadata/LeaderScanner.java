@@ -81,8 +81,10 @@ final class LeaderScanner {
         replica.getRaft().getLeadership().requestProbedTransfer(LeadershipReason.DRAINED, 0, _ -> {});
       }
       if (logId != LogDescriptor.METADATA_LOG_ID) {
-        // An append that waits for room applies nothing. The flag also causes one scan after the wait has ended.
-        boolean isBlocked = replica.getRetention().getRequestedBudgetBytes() > 0;
+        // An append that waits for room applies nothing, nor does an upload that becomes silent. The flag also causes
+        // one scan after the wait has ended.
+        boolean isBlocked = replica.getRetention().getRequestedBudgetBytes() > 0
+            || !replica.getRetention().getSnapshots().listUploads().isEmpty();
         log.hasRate |= isBlocked;
         sampleUsage(logReplica, replica.getRaft().getWatermarks().getVisible().getIndex(), log)
             .ifPresent(usage -> reports.add(new ControllerRequest.LogReport(logId, term, usage)));
@@ -118,6 +120,7 @@ final class LeaderScanner {
         || Math.abs(previous.usedBytes() - next.usedBytes()) > 4 * stepBytes
         || Math.abs(previous.requestedBytes() - next.requestedBytes()) > stepBytes
         || previous.uncountedBytes() != next.uncountedBytes()
+        || previous.silentUploadBytes() != next.silentUploadBytes()
         || next.requestedBytes() > next.budgetBytes() && previous.requestedBytes() <= next.budgetBytes()
         || previous.usedBytes() > previous.budgetBytes() && next.usedBytes() < previous.usedBytes()
         || Math.abs(previous.appendBytesPerSecond() - next.appendBytesPerSecond()) > Math

@@ -105,8 +105,8 @@ public final class LogReplica {
     stopped.thenRun(() -> spaceAccount.setUsedBytes(0));
     services.resources().getReplicaLimit().addReplica(descriptor.logId());
     stopped.thenRun(() -> services.resources().getReplicaLimit().removeReplica(descriptor.logId()));
-    discardedFiles =
-        new DiscardedFiles(descriptor, dataDirectory, eventLoop, environment.storage().maintenanceExecutor());
+    discardedFiles = new DiscardedFiles(descriptor, dataDirectory, eventLoop,
+        environment.storage().maintenanceExecutor(), spaceAccount);
     fullDisk = new FullDiskStatus(dataDirectory, eventLoop, environment.storage().maintenanceExecutor());
   }
 

@@ -201,7 +201,9 @@ public final class RetentionService implements ReplicaService {
               : explainer.explainRetention().withoutArchiveHolder()));
       case Query.FindStart find -> responder.respond(findStart(find.consumerName()));
       case Query.GetLogPolicy _ -> responder.respond(PartitionPolicies.getLogPolicy(state));
-      case Query.GetUsage _ -> responder.respond(explainer.describeUsage());
+      case Query.GetUsage(boolean abortsSilentUploads) ->
+          responder
+              .respond(explainer.describeUsage().withSilentUploadBytes(uploads.sumSilentBytes(abortsSilentUploads)));
       case Query.ListDecisions list -> decisions.listDecisions(list.fromId(), responder);
       case Query.FindDecision find -> decisions.findDecision(find.offset(), responder);
     }

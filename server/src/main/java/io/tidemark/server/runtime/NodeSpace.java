@@ -17,11 +17,13 @@ public final class NodeSpace {
 
   private volatile long capacityBytes;
   private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong discardedBytes = new AtomicLong();
   private volatile OptionalLong lastDelayNanos = OptionalLong.empty();
 
   /** One replica's part across its runs, and what it has learned that it may delete. Used on its event loop. */
   public final class Account {
     private long ownBytes;
+    private long ownDiscardedBytes;
     private Removals removals = new Removals();
 
     public void setUsedBytes(long sizeBytes) {
@@ -34,6 +36,13 @@ public final class NodeSpace {
     /** Returns whether the node would exceed its capacity if this replica took {@code sizeBytes}. */
     public boolean exceedsCapacity(long sizeBytes) {
       return usedBytes.get() - ownBytes + sizeBytes > getLimitBytes();
+    }
+
+    /** Returns whether the node is within its capacity if this replica keeps {@code sizeBytes} of its old files. */
+    public boolean keepDiscardedBytes(long sizeBytes) {
+      long totalBytes = discardedBytes.addAndGet(sizeBytes - ownDiscardedBytes);
+      ownDiscardedBytes = sizeBytes;
+      return usedBytes.get() + totalBytes <= getLimitBytes();
     }
 
     public void recordDelay(long nowNanos) {

@@ -149,10 +149,13 @@ public final class BlobVerifier {
       return List.of();
     }
     verifyChain();
-    return Stream.concat(
-        replica.getState().getSnapshots().listSnapshots().stream()
-            .map(snapshot -> BlobNames.formatSnapshotName(snapshot.snapshotId())),
-        Stream.of(BlobNames.formatPageName(unverifiedPage.pageIndex()))).filter(this::isMismatched).toList();
+    // isMismatched would search all manifests for each of them.
+    Stream<String> snapshotNames = replica.getState().getSnapshots().listSnapshots().stream()
+        .filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED
+            && hasOtherHash(BlobNames.formatSnapshotName(snapshot.snapshotId()), snapshot.sha256()))
+        .map(snapshot -> BlobNames.formatSnapshotName(snapshot.snapshotId()));
+    return Stream.concat(snapshotNames,
+        Stream.of(BlobNames.formatPageName(unverifiedPage.pageIndex())).filter(this::isMismatched)).toList();
   }
 
   /** Returns empty if the state does not require {@code name}, or if a newer page is not verified. */

@@ -86,6 +86,17 @@ public final class UploadCoordinator {
         .filter(Objects::nonNull).forEach(UploadReplication::markCompeting);
   }
 
+  /** Returns the size of the uploads that would yield to a competitor. With {@code shouldAbort}, they do. */
+  public long sumSilentBytes(boolean shouldAbort) {
+    if (shouldAbort) {
+      replications.values().forEach(UploadReplication::markCompeting);
+    }
+    return replica.getState().getSnapshots().listUploads().stream()
+        .filter(upload -> replications.containsKey(upload.snapshotId())
+            && replications.get(upload.snapshotId()).isSilent())
+        .mapToLong(SnapshotCatalog.Upload::sizeBytes).sum();
+  }
+
   public void checkUploads() {
     updateReplications();
     if (leader == null || replica.getState().isDeleted()) {

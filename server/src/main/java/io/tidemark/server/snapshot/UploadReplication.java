@@ -80,7 +80,12 @@ final class UploadReplication {
 
   /** Called at each attempt of an upload that waits for this one, so one that has given up has no effect. */
   void markCompeting() {
-    superseded |= isSilentFor(COMPETING_IDLE_TIMEOUT_NANOS);
+    superseded |= isSilent();
+  }
+
+  /** Returns whether the upload would yield to a competitor. */
+  boolean isSilent() {
+    return isSilentFor(COMPETING_IDLE_TIMEOUT_NANOS);
   }
 
   private boolean isSilentFor(long durationNanos) {

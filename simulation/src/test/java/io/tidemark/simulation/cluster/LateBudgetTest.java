@@ -41,11 +41,23 @@ class LateBudgetTest extends ControllerScenario {
     assertThat(getBudget(log)).isGreaterThan(budgetBytes);
   }
 
-  /** A known issue: the log cannot know that its disks have room. */
+  @Test
+  void evictsNobodyForALateBudgetWhileAppendsFit() {
+    makeConsumerEvictable();
+
+    appendBytes(log, (int) (budgetBytes * 92 / 100));
+    cluster.runFor(Duration.ofSeconds(60));
+    outage.remove();
+    cluster.runFor(Duration.ofSeconds(5));
+    appendBytes(log, (int) (budgetBytes / 10));
+
+    assertThat(getFloorOffset(log)).isZero();
+  }
+
+  /** A known issue: appends must not depend on the controller, and no other source of space is safe. */
   @Test
   void expectedToFailEvictsNobodyWhileTheDisksHaveRoom() {
-    commitCommand(log, new ConsumerCommand.UnregisterConsumer("audit"));
-    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 0, true, "", ""));
+    makeConsumerEvictable();
     cluster.getScheduler().schedule(Duration.ofSeconds(30).toNanos(), outage::remove);
 
     appendBytes(log, (int) budgetBytes);
@@ -63,5 +75,10 @@ class LateBudgetTest extends ControllerScenario {
     cluster.runFor(Duration.ofSeconds(10));
 
     appendBytes(log, 1 << 20);
+  }
+
+  private void makeConsumerEvictable() {
+    commitCommand(log, new ConsumerCommand.UnregisterConsumer("audit"));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("indexer", 0, true, "", ""));
   }
 }

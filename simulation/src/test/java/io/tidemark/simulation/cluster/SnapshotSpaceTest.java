@@ -164,13 +164,10 @@ class SnapshotSpaceTest extends ControllerScenario {
     assertThat(getFloorOffset(appendBesideAbandonedUpload(0))).isZero();
   }
 
-  /** A known issue: the upload keeps its space for 30 s. */
   @Test
   @Tag("long")
-  void expectedToFailAbandonedUploadEvictsNoConsumerOfAGrowingLog() {
-    long floorOffset = getFloorOffset(appendBesideAbandonedUpload(16));
-
-    assertThatThrownBy(() -> assertThat(floorOffset).isZero()).isInstanceOf(AssertionError.class);
+  void abandonedUploadEvictsNoConsumerOfAGrowingLog() {
+    assertThat(getFloorOffset(appendBesideAbandonedUpload(16))).isZero();
   }
 
   @Test

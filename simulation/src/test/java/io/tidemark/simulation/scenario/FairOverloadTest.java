@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The links between the nodes carry far less than the producers offer. */
 @Tag("long")
@@ -88,9 +90,10 @@ class FairOverloadTest extends Scenario {
     assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
   }
 
-  @Test
-  void refusesASustainedExcessPromptlyByDefault() {
-    limitCapacity(5e6);
+  @ParameterizedTest
+  @ValueSource(doubles = {4.5e6, 5e6, 5.5e6})
+  void refusesASustainedExcessPromptlyByDefault(double capacityBytesPerSecond) {
+    limitCapacity(capacityBytesPerSecond);
     List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
     cluster.runFor(ofSeconds(2));
 
@@ -98,6 +101,30 @@ class FairOverloadTest extends Scenario {
     List<ErrorCode> errors = listErrors(appends);
     assertThat(errors).containsOnly(ErrorCode.OVERLOADED);
     assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
+  }
+
+  /**
+   * A known issue: a session below twice its share waits instead of failing. At 7 and 8 MB/s that holds from the start,
+   * and at 4 MB/s once two have failed. At 3 MB/s one batch takes so long that the client assumes an outage.
+   */
+  @ParameterizedTest
+  @ValueSource(doubles = {3e6, 4e6, 7e6, 8e6})
+  void expectedToFailEndsEverySustainedExcessPromptly(double capacityBytesPerSecond) {
+    limitCapacity(capacityBytesPerSecond);
+    List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(appends).anyMatch(append -> !append.isDone());
+    runUntil("the end of the backlog", () -> appends.stream().allMatch(CompletableFuture::isDone));
+    List<ErrorCode> errors = listErrors(appends);
+    assertThat(errors).isSubsetOf(ErrorCode.OVERLOADED);
+    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
+  }
+
+  @Test
+  void failsNoSessionBelowTwiceItsShare() {
+    limitCapacity(8e6);
+    appendSteadily(ClientOptions.builder()).forEach(cluster::awaitResult);
   }
 
   @Test

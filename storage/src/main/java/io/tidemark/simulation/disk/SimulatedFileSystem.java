@@ -114,7 +114,7 @@ public final class SimulatedFileSystem implements FileSystem {
   }
 
   /** Like {@link #setCapacityBytes}, for a user's disk quota, which {@link #getFreeBytes} does not show. */
-  void setQuotaBytes(long quotaBytes) {
+  public void setQuotaBytes(long quotaBytes) {
     capacityBytes = quotaBytes;
     capacityIsQuota = true;
   }

@@ -1,0 +1,57 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.Response;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+
+/** Uses of a disk other than the records of its logs. */
+@Tag("long")
+class SpaceLimitsTest extends ControllerScenario {
+  private static final Map<String, String> POSITION_POLICY = Map.of("snapshot-policy", "position");
+
+  /** A known issue: the lost copy of one log has priority over the evictable consumers of another. */
+  @Test
+  void expectedToFailRepairOntoAFullNodeEvictsNoConsumer() {
+    startCluster(9, Map.of("disk-capacity", "32MiB", "repair-delay", "5s"));
+    addNode("rack-4", "32MiB");
+    Response.LogLocation repaired = createPinnedLog("payments", List.of(1, 2, 3, 4, 5), false);
+    Response.LogLocation log = createPinnedLog("events", List.of(6, 7, 8, 9, 10), true);
+    appendBytes(repaired, 9 << 20);
+    appendBytes(log, 9 << 20);
+    assertThat(getBudget(log)).isGreaterThan(20 << 20);
+    cluster.getNodes().getFirst().kill();
+    waitUntil("the repair", () -> !getVoters(repaired).contains(1));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(getFloorOffset(log)).isZero();
+
+    appendBytes(log, 7 << 20);
+
+    long floorOffset = getFloorOffset(log);
+    assertThatThrownBy(() -> assertThat(floorOffset).isZero()).isInstanceOf(AssertionError.class);
+  }
+
+  /** A known issue: budgets follow the capacity of the file system, so the log is not cut in time. */
+  @Test
+  void expectedToFailCutsALogWithinTheDiskQuotaOfItsUser() {
+    startCluster(3, Map.of("disk-capacity", "32MiB"));
+    Response.LogLocation log = cluster.createLog("orders", POSITION_POLICY);
+    cluster.getNodes().forEach(node -> node.getFileSystem().setQuotaBytes(8 << 20));
+    appendBytes(log, 2 << 20);
+
+    assertThatThrownBy(() -> appendBytes(log, 10 << 20)).hasMessageContaining("disk is full");
+  }
+
+  private Response.LogLocation createPinnedLog(String name, List<Integer> voters, boolean isEvictable) {
+    Response.LogLocation log = cluster.createLog(name, POSITION_POLICY);
+    moveLog(log, voters);
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("reader", 0, isEvictable, "", ""));
+    return log;
+  }
+}
