@@ -14,8 +14,7 @@ two ways, before it enforces what it has read:
 - Its own copy of the rights is ahead of the log, and lacks a right that the log has. This also finds a restore of the
   metadata nodes on new hosts, which looks like a power loss.
 
-A metadata log of format 3 answers with the restore that its raise will record, and a node ignores one that is over ten minutes old. The first version missed that, and
-suspended the rights only at a later restart.
+This also works [before format 4](../bugs/restores/gaps-after-restores.md).
 
 The node then denies by itself and commits `SuspendRights`, which applies once per restore. It overwrites its stored
 copy only after that. Suspended rights are not archived.
@@ -31,7 +30,7 @@ Under TLS, each start of a node makes one more query. After a restore, every cli
 until the confirmation, even if nothing was revoked.
 
 A node whose witness or marker shows a rollback deletes its stored rights, and serves only `admin-users` until it has read
-the metadata log. Damage that shortens a replica has that effect too. A restore of all hosts with their markers is not detected.
+the metadata log. Damage that shortens a replica has that effect too. So does a [copied data directory](../bugs/restores/new-hosts-revive-rights.md).
 
 ## Tests
 

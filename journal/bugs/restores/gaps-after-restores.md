@@ -1,10 +1,24 @@
-# Three gaps in the defences after a restore
+# A restart ended the suspensions after a restore of format 3
 
-**Found by** an independent model-run test of the fixes of format 4. All are open, and no fix was attempted.
+**Found by** an independent model-run test of the fixes of format 4. A backup of 0.3.0 was restored while one member was down, so the
+format stayed 3. After a restart, a revoked user appended and a stale Kafka reader skipped records. `access confirm` and
+`log resume-kafka` were refused meanwhile.
 
-| Case | Cause | Next |
-| --- | --- | --- |
-| A backup of format 3 is restored while one member is down. After ten minutes and a restart, a revoked user appends. `access confirm` is refused meanwhile | Until the format is raised, the [suspension](../../decisions/294-suspended-rights.md) exists only in memory, and an older restore is ignored | Store a restore that this release has seen in a file of the node |
-| After such a restore, a state checkpoint and a restart, a stale Kafka fetch is served | `KafkaReads.unrecordedSuspension` is in no checkpoint | The same |
+**Cause.** Older releases cannot decode the records of a suspension, so it existed only in memory until the raise. It also expired after ten
+minutes, to ignore restores from long before an upgrade.
 
-**Test.** `KafkaReadsTest` shows the second.
+**Fix.**
+
+- The first entry of a term says whether its leader has this release. Only the restore of an older one expires.
+- The state checkpoint holds the suspension in every format. No entry depends on it before the raise, which carries the leader's.
+- Suspensions and their ends are committed at once, as a last field of a record that older releases apply without effect.
+
+A file on each node was rejected: a node that is emptied or joins later would lack it, and a confirmation could not reach it.
+
+**Idle logs.** A log is raised by its next write, so every rule on commands applies in time. Two rules act at the start of a term
+instead: this suspension, and the [tags of epoch ids](unverifiable-tokens.md). The raise now tags a possible restore that no record has followed.
+
+**Cost.** One byte per term. A resumption before format 4 has no decision record. A node of 0.3.0 enforces no suspension, and one that
+is upgraded after the confirmation can need another `access confirm`.
+
+**Tests.** `KafkaReadsTest`, `RestoredRightsTest.suspendsRightsOfCopyFromFormat3`, `LeaderEpochIndexTest`.

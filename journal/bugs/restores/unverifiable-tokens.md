@@ -15,5 +15,6 @@ After it, a checkpoint without a token may need `--force`. Two ids of one histor
 
 **Rejected.** Remembering 4,096 leaderships after every power loss takes up to 370 KB per replica, and then refuses valid tokens.
 
-**Left.** A restore before format 4 is still judged by times, and one foreign history in 65,536 has the same bits. A leader of
+**Left.** A restore that looks like a power loss, and after which records were written before format 4, is still judged by times.
+Refusing its forgotten ids would refuse the same valid tokens after a real power loss. Also, one foreign history in 65,536 has the same bits. A leader of
 0.2.0 ignores preconditions, and a log that 0.3.0 has raised has lost the chance to mark its consumers.

@@ -80,6 +80,6 @@ final class ActivationEntries {
         .filter(_ -> RecoveryTerms.mayBeOfLaterHistory(log.getTerm(), log.getMembership().term()));
     return leader.appendPayload(type, ActivationPayload.CODEC
         .encode(new ActivationPayload(nonces, context.activations().getActivations(), mayFollowRestore, membership,
-            restoredEndOffset.isPresent(), restoredEndOffset)));
+            restoredEndOffset.isPresent(), restoredEndOffset, true)));
   }
 }

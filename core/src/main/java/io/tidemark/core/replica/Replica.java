@@ -105,7 +105,7 @@ public final class Replica {
 
   /** Answers {@link Query.FindStart} from the applied state. */
   public Response findStart(String consumerName, LogExtent extent) {
-    return state.findStart(consumerName, extent);
+    return state.findStart(consumerName, extent, host.getTimeMillis());
   }
 
   /** Returns one page of the applied named sessions. */

@@ -155,7 +155,8 @@ final class Sequencer {
         && leader.getTail().bytePosition() + openBatchBytes - visiblePosition < window.getLimitBytes()) {
       switch (queue.removeNext()) {
         case Proposal.Batch batch -> admitBatch(batch, speculativeSessions);
-        case Proposal.Control control -> appendControl(control, speculativeSessions);
+        case Proposal.Control control ->
+            appendControl(control.adaptToFormat(state.getRetention().getFormatVersion()), speculativeSessions);
       }
     }
     appendOpenBatches();

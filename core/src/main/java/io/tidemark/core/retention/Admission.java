@@ -47,7 +47,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "log '" + data.getLogName() + "' cannot apply this command until it has format 3"));
     }
-    if (command instanceof PolicyCommand.ResumeKafkaReads && data.formatVersion < FormatVersion.V4) {
+    if (command instanceof PolicyCommand.ResumeKafkaReads
+        && data.formatVersion < (data.isMetadataLog() ? FormatVersion.V4 : FormatVersion.V2)) {
       return Optional.of(Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
           "log '" + data.getLogName() + "' cannot apply this command until it has format 4"));
     }

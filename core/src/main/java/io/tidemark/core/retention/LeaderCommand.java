@@ -1,5 +1,6 @@
 package io.tidemark.core.retention;
 
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
@@ -70,13 +71,23 @@ public sealed interface LeaderCommand {
   @WireTag(7)
   record SealDecisionPage(long pageIndex) implements LeaderCommand {}
 
-  /** Applies all later entries by the rules of a newer format. An older release stops at this entry. */
+  /**
+   * Applies all later entries by the rules of a newer format. An older release stops at this entry.
+   *
+   * @param resumedSuspensionId if it is not 0, the entry stands for a {@code ResumeKafkaReads}, which releases before
+   *        0.4.0 cannot decode. It then raises nothing, so they ignore it
+   */
   @WireTag(8)
   record RaiseFormat(int formatVersion, Optional<PossibleRestore> restore,
-      Optional<KafkaReadSuspension> kafkaReadSuspension) implements LeaderCommand {
+      Optional<KafkaReadSuspension> kafkaReadSuspension, long resumedSuspensionId) implements LeaderCommand {
     /** Names no restore. */
     public RaiseFormat(int formatVersion) {
-      this(formatVersion, Optional.empty(), Optional.empty());
+      this(formatVersion, Optional.empty(), Optional.empty(), 0);
+    }
+
+    /** Returns the form of a {@code ResumeKafkaReads} for a log of format 2 or 3. */
+    public static RaiseFormat createResumption(long suspensionId) {
+      return new RaiseFormat(FormatVersion.V2, Optional.empty(), Optional.empty(), suspensionId);
     }
   }
 

@@ -114,8 +114,10 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   Response resumeKafkaReads(PolicyCommand.ResumeKafkaReads command) {
-    return data.kafkaReads.resumeReads(command.suspensionId(), data.getLogName(),
-        new DecisionWriter(data, entry, actor));
+    data.kafkaReads.resumeReads(command.suspensionId(), data.getLogName())
+        .ifPresent(ended -> addDecision(Decision.Type.POLICY_CHANGE, data.getLogName(),
+            "Kafka reads above the restored offset " + ended.restoredEndOffset() + " resumed"));
+    return Response.DONE;
   }
 
   Response startRefusal(LeaderCommand.StartRefusal command) {
@@ -161,6 +163,10 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new MalformedDataException("log " + data.getLogName() + " has format version " + command.formatVersion()
           + ", but this release reads up to version " + FormatVersion.CURRENT + "; upgrade this node");
     }
+    if (command.resumedSuspensionId() != 0) {
+      // Older releases would lack its decision.
+      data.kafkaReads.resumeReads(command.resumedSuspensionId(), data.getLogName());
+    }
     if (data.formatVersion < FormatVersion.V2 && command.formatVersion() >= FormatVersion.V2) {
       // A backup of format 1 passes this point again after each restore, at another time.
       data.generationId = entry.timeMillis();
@@ -172,7 +178,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       new KafkaCommits(data, entry).suspendAfterUpgrade();
     }
     if (data.formatVersion < FormatVersion.V4 && command.formatVersion() >= FormatVersion.V4) {
-      data.kafkaReads.applyUpgrade(command.kafkaReadSuspension());
+      data.kafkaReads.replaceSuspension(command.kafkaReadSuspension());
     }
     data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;

@@ -171,13 +171,18 @@ public final class RetentionState {
   }
 
   /** Applies the first entry of any term. {@code restore} is present if it follows a known restore. */
-  public void applyTermStart(EntryHeader entry, Optional<KafkaReadSuspension> restore) {
-    data.kafkaReads.applyTermStart(data.formatVersion, entry.timeMillis(), restore);
+  public void applyTermStart(EntryHeader entry, Optional<KafkaReadSuspension> restore, boolean suspendsReaders) {
+    data.kafkaReads.applyTermStart(entry.timeMillis(), restore,
+        suspendsReaders || data.formatVersion >= FormatVersion.V4);
+  }
+
+  public void expireKafkaReadSuspension(long timeMillis) {
+    data.kafkaReads.expireSuspension(timeMillis);
   }
 
   /** Returns the command that raises the log's format to {@code formatVersion}. */
   public LeaderCommand createFormatCommand(int formatVersion) {
-    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore, data.kafkaReads.findUnrecordedSuspension());
+    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore, data.kafkaReads.findSuspension(""), 0);
   }
 
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
@@ -316,7 +321,7 @@ public final class RetentionState {
         consumer.flatMap(found -> found.getOwnership().restoredEndOffset()),
         consumer.flatMap(ConsumerRecord::findKeptEndOffset), getFirstOffset(),
         consumer.flatMap(ConsumerRecord::kafkaMetadata), 0,
-        data.kafkaReads.findSuspension(consumerName, extent.end().timeMillis()));
+        data.kafkaReads.findSuspension(consumerName));
   }
 
   /** Returns the refusal of another registration of {@code consumerName}, if it is registered. */

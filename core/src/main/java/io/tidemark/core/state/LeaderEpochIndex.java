@@ -175,6 +175,21 @@ public final class LeaderEpochIndex {
     return leaderEpochId;
   }
 
+  /**
+   * Applies the raise to format 4 at {@code endOffset}. If no record has followed the last possible restore, nobody has
+   * its id yet, so it becomes tagged. An idle log and a restored backup are raised only by their next write.
+   */
+  void applyUpgrade(long endOffset) {
+    LeaderEpoch restore = restoresByFirstOffset.get(endOffset);
+    Long latestId = idsByFirstOffset.get(endOffset);
+    // Above a known restore, a later id can stand in for a forgotten one, and no tag is needed.
+    if (restore != null && latestId != null && !isAboveRestore(endOffset)) {
+      long taggedId = restore.leaderEpochId() & ~1 | 2;
+      restoresByFirstOffset.put(endOffset, new LeaderEpoch(endOffset, taggedId, restore.previousId()));
+      idsByFirstOffset.put(endOffset, latestId & ~TAG_MASK & ~1 | taggedId & TAG_MASK | 2);
+    }
+  }
+
   void recordRestore(long endOffset) {
     if (!isAboveRestore(endOffset)) {
       restoredEndOffset = Optional.of(endOffset);

@@ -92,7 +92,8 @@ public final class LogState implements StateMachine {
   }
 
   /** Answers {@link Query.FindStart}. */
-  public Response findStart(String consumerName, LogExtent extent) {
+  public Response findStart(String consumerName, LogExtent extent, long timeMillis) {
+    retention.expireKafkaReadSuspension(timeMillis);
     Response response = retention.findStart(consumerName, extent);
     return response instanceof ConsumerResponse.StartPoint start
         ? start.withRewindEndOffset(preconditions.getRewindEndOffset(consumerName))
@@ -207,6 +208,9 @@ public final class LogState implements StateMachine {
         int previousFormat = retention.getFormatVersion();
         Response result = retention.applyLeaderCommand(entry.header(), entry.slicePayload());
         preconditions.applyFormatChange(retention, previousFormat);
+        if (previousFormat < FormatVersion.V4 && retention.getFormatVersion() >= FormatVersion.V4) {
+          history.applyUpgrade(entry.header().firstOffset());
+        }
         if (getArchivedOffset() > archivedOffset) {
           sessions.sampleNumbers(getArchivedOffset());
         }
@@ -226,7 +230,7 @@ public final class LogState implements StateMachine {
         retention.applyTermStart(entry.header(), followsArchiveRestore || payload.followsRestore()
             ? Optional.of(new KafkaReadSuspension(payload.restoredEndOffset().orElse(entry.header().firstOffset()),
                 leaderEpochId))
-            : Optional.empty());
+            : Optional.empty(), payload.suspendsReaders());
         if (followsArchiveRestore || payload.mayFollowRestore()) {
           retention.applyPossibleRestore(entry.header(), leaderEpochId);
         }

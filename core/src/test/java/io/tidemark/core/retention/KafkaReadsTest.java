@@ -12,6 +12,8 @@ import io.tidemark.protocol.model.KafkaReadSuspension;
 import java.time.Duration;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaReadsTest {
   private final RetentionFixture log = RetentionFixture.createWithPositionPolicy();
@@ -41,28 +43,46 @@ class KafkaReadsTest {
     assertThat(findSuspension(log.state)).isEmpty();
   }
 
-  /** A known issue: a state checkpoint of format 3 has no field for it. */
-  @Test
-  void expectedToFailKeepsTheSuspensionOfFormat3InAStateCheckpoint() {
-    raiseFormat(FormatVersion.V3);
+  /** A log that has had no write since its creation has format 1. */
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V1, FormatVersion.V3})
+  void keepsTheSuspensionOfAnOlderFormatInAStateCheckpointAndWithoutExpiry(int formatVersion) {
+    raiseFormat(formatVersion);
     applyRestore(10, 1);
 
-    RetentionState decoded = RetentionState.decode(log.state.getData().descriptor, log.state.captureState().get());
+    log.state = RetentionState.decode(log.state.getData().descriptor, log.state.captureState().get());
+    log.state.expireKafkaReadSuspension(Long.MAX_VALUE);
 
-    assertThat(findSuspension(log.state)).isPresent();
-    assertThat(findSuspension(decoded)).isEmpty();
+    assertThat(findSuspension(log.state)).contains(new KafkaReadSuspension(10, 1));
+    raiseFormat(FormatVersion.V4);
+    assertThat(findSuspension(log.state)).contains(new KafkaReadSuspension(10, 1));
   }
 
   @Test
-  void forgetsARestoreLongBeforeTheUpgrade() {
-    KafkaReads reads = new KafkaReads(Optional.empty());
-    reads.applyTermStart(FormatVersion.V3, 0, Optional.of(new KafkaReadSuspension(10, 1)));
-    reads.applyTermStart(FormatVersion.V3, Duration.ofMinutes(1).toMillis(), Optional.empty());
-    assertThat(reads.findUnrecordedSuspension()).isPresent();
-    assertThat(reads.findSuspension("", Duration.ofHours(1).toMillis())).isEmpty();
+  void resumesBeforeFormat4WithoutADecision() {
+    raiseFormat(FormatVersion.V3);
+    byte[] stateOfOlderRelease = log.state.captureState().get();
+    applyRestore(10, 2);
 
-    reads.applyTermStart(FormatVersion.V3, Duration.ofHours(1).toMillis(), Optional.empty());
-    assertThat(reads.findUnrecordedSuspension()).isEmpty();
+    assertThat(log.applyLeaderCommand(LeaderCommand.RaiseFormat.createResumption(1))).isInstanceOf(Failure.class);
+    assertThat(findSuspension(log.state)).isPresent();
+    assertThat(log.applyLeaderCommand(LeaderCommand.RaiseFormat.createResumption(2))).isEqualTo(Response.DONE);
+
+    assertThat(log.state.captureState().get()).isEqualTo(stateOfOlderRelease);
+    raiseFormat(FormatVersion.V4);
+    assertThat(findSuspension(log.state)).isEmpty();
+  }
+
+  @Test
+  void forgetsARestoreByAnOlderReleaseLongBeforeTheUpgrade() {
+    KafkaReads reads = new KafkaReads(Optional.empty());
+    reads.applyTermStart(0, Optional.of(new KafkaReadSuspension(10, 1)), false);
+    reads.applyTermStart(Duration.ofMinutes(1).toMillis(), Optional.empty(), true);
+    reads = new KafkaReads(reads.createImage());
+    assertThat(reads.findSuspension("")).isPresent();
+
+    reads.applyTermStart(Duration.ofHours(1).toMillis(), Optional.empty(), true);
+    assertThat(reads.findSuspension("")).isEmpty();
   }
 
   private void raiseFormat(int formatVersion) {
@@ -71,7 +91,7 @@ class KafkaReadsTest {
 
   private void applyRestore(long endOffset, long id) {
     log.state.applyTermStart(log.appendEntry(EntryType.TERM_START, 0, 40),
-        Optional.of(new KafkaReadSuspension(endOffset, id)));
+        Optional.of(new KafkaReadSuspension(endOffset, id)), true);
   }
 
   private Optional<KafkaReadSuspension> findSuspension(RetentionState state) {

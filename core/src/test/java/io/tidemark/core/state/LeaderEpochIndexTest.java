@@ -127,6 +127,27 @@ class LeaderEpochIndexTest {
     assertThat(history.hasDiverged(270, laterId)).isFalse();
   }
 
+  /** The log was idle since its upgrade, or its backup has format 3. */
+  @Test
+  void detectsUnrecordedRestoreOfLogThatIsRaisedBeforeItsNextRecord() {
+    long keptId = startTerm(0, false);
+    minTimeMillis = ((1L << 31) + 10) * 1000;
+    long discardedId = startDiscardedTerm(150);
+    minTimeMillis = 0;
+    startTerm(100, true);
+    startTerm(100, false);
+    history.applyUpgrade(100);
+    formatVersion = FormatVersion.V4;
+    long currentId = history.findLeaderEpochId(101);
+    long laterId = startTerm(250, false);
+    startTerms(300, 300);
+
+    assertThat(history.hasDiverged(200, discardedId)).isTrue();
+    assertThat(history.hasDiverged(100, keptId)).isFalse();
+    assertThat(history.hasDiverged(200, currentId)).isFalse();
+    assertThat(history.hasDiverged(260, laterId)).isFalse();
+  }
+
   /** A known issue: a restore before format 4 is judged by times, and the clocks have passed this one. */
   @Test
   void expectedToFailInFormat3DetectsUnrecordedRestoreAfterClocksCaughtUp() {
@@ -192,7 +213,8 @@ class LeaderEpochIndexTest {
   }
 
   private void startRestoredTerm(long firstOffset) {
-    startTerm(firstOffset, new ActivationPayload(List.of(), Map.of(), true, Optional.empty(), true, Optional.empty()));
+    startTerm(firstOffset,
+        new ActivationPayload(List.of(), Map.of(), true, Optional.empty(), true, Optional.empty(), true));
   }
 
   private long startTerm(long firstOffset, boolean mayFollowRestore) {

@@ -2,12 +2,9 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
-import io.tidemark.core.state.LeaderEpochIndex;
-import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
-import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.security.AccessRecord;
 import io.tidemark.server.security.AccessStore;
@@ -22,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RestoredRightsCheck {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration MAX_UPGRADE_DELAY = Duration.ofMinutes(10);
   private static final long RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final AsyncClient client;
@@ -80,17 +76,10 @@ final class RestoredRightsCheck {
     return client.queryLog(metadataLog.getLocation(), new Query.FindStart(""), TIMEOUT).thenAccept(response -> {
       if (queriedHistoryCount == historyCount) {
         Failures.castResponse(response, ConsumerResponse.StartPoint.class).kafkaReadSuspension()
-            .filter(this::isRelevant).ifPresent(restore -> store.reportRestore(restore.id()));
+            .ifPresent(restore -> store.reportRestore(restore.id()));
         queried = true;
       }
     });
-  }
-
-  /** Before format 4, a replica can still remember a restore from long before its upgrade. */
-  private boolean isRelevant(KafkaReadSuspension restore) {
-    return metadataLog.getCatalog().getFormatVersion() >= FormatVersion.V4
-        || client.getEventLoop().getTimeMillis() / 1000
-            - LeaderEpochIndex.getTimeSeconds(restore.id()) <= MAX_UPGRADE_DELAY.toSeconds();
   }
 
   private CompletableFuture<?> appendSuspension() {

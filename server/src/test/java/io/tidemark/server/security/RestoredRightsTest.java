@@ -125,6 +125,7 @@ class RestoredRightsTest {
       cluster.admin.getAccess().addGrant(REVOKED_GRANT);
       backUpNodes(cluster);
       cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
+      cluster.admin.getAdmin().updateSettings("orders", Map.of("max-record-bytes", "1KiB"));
       cluster.setMaxFormatVersion(restoredFormat);
 
       restoreNodes(cluster);
@@ -136,9 +137,11 @@ class RestoredRightsTest {
       assertSuspended(() -> former.getAdmin().listConsumers("orders"));
       cluster.admin.getAccess().confirmRights();
       assertThat(former.getAdmin().listConsumers("orders")).isEmpty();
+      assertThat(former.getAdmin().resumeKafkaReads("orders")).isTrue();
       cluster.setMaxFormatVersion(FormatVersion.CURRENT);
       restartNodes(cluster, _ -> {});
       assertAllowedOnEveryNode(cluster);
+      assertThat(cluster.admin.getAdmin().resumeKafkaReads("orders")).isFalse();
     }
   }
 
