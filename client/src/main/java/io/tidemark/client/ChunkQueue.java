@@ -147,7 +147,10 @@ final class ChunkQueue implements SubscriptionListener {
     opened.completeExceptionally(exception);
   }
 
-  /** Returns the next chunks, or none after the timeout or at the end. A failure follows the chunks before it. */
+  /**
+   * Returns the next chunks, or none after the timeout or at the end. A failure follows the chunks before it. Their
+   * records are of one leader epoch, so that one position token is exact for each.
+   */
   synchronized List<Chunk> pollChunks(long timeoutNanos) throws InterruptedException {
     long startNanos = System.nanoTime();
     long remainingNanos = timeoutNanos;
@@ -160,7 +163,8 @@ final class ChunkQueue implements SubscriptionListener {
     }
     List<Chunk> polled = new ArrayList<>();
     int polledBytes = 0;
-    while (hasCheckedChunk() && polledBytes < MAX_POLL_BYTES) {
+    while (hasCheckedChunk() && polledBytes < MAX_POLL_BYTES
+        && (polledBytes == 0 || chunks.getFirst().leaderEpochId() == polled.get(polled.size() - 1).leaderEpochId())) {
       polledBytes += chunks.getFirst().batches().readableBytes();
       polled.add(chunks.removeFirst().skipRecordsBelow(skippedOffset));
     }
