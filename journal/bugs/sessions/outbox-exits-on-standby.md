@@ -9,3 +9,7 @@
 **Fix.** It counts as transient. A relay that is pointed at a permanent standby now logs a warning at each attempt instead of exiting.
 
 **Test.** `OutboxRunnerTest`.
+
+**A standby that lags.** An independent model-run test of the connectors delayed the standby's replay. The relay read the old counter, and reported a restored database.
+It now reads a counter that is behind once more with `FOR UPDATE`, which a standby refuses with the same transient state.
+`PaymentsTest.reportsAReadOnlyDatabaseBeforeItJudgesTheCounter` failed before.

@@ -199,6 +199,20 @@ class PaymentsTest {
     assertThat(postgres.queryNumber("SELECT count(*) FROM restored")).isOne();
   }
 
+  /** A standby's counter can be behind the session, until it has replayed the last commits. */
+  @Test
+  void reportsAReadOnlyDatabaseBeforeItJudgesTheCounter() throws SQLException {
+    var outbox = new PostgresOutbox("standby");
+    try (Connection database = postgres.openConnection()) {
+      outbox.createTables(database);
+      database.setAutoCommit(false);
+      database.setReadOnly(true);
+
+      assertThatThrownBy(() -> outbox.fetchEntries(database, 5))
+          .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("25006"));
+    }
+  }
+
   /** Each order costs its number in cents. Returns how many this writer has paid. */
   private long payOrders(AtomicBoolean isStopped) throws SQLException, InterruptedException {
     long paidCount = 0;

@@ -33,6 +33,8 @@ public final class PostgresOutbox implements Outbox {
         transaction_id xid8 NOT NULL DEFAULT pg_current_xact_id(), number bigint UNIQUE);
       CREATE TABLE IF NOT EXISTS $table_counter AS SELECT -1::bigint AS last_number""";
 
+  private static final String SELECT_COUNTER = "SELECT last_number FROM $table_counter";
+
   /**
    * The counter's row lock lasts until the commit, so numbers become visible in order. A replaced runner that has
    * waited for that lock skips the rows that were numbered meanwhile. A number must be durable before it is appended.
@@ -108,14 +110,22 @@ public final class PostgresOutbox implements Outbox {
     }
   }
 
-  /** A new row under a number that the session has passed would be deleted without being appended. */
+  /**
+   * A new row under a number that the session has passed would be deleted without being appended. A standby may lag,
+   * so the counter is judged under a lock, which a standby refuses with a transient error.
+   */
   private void requireCounter(Statement statement, long lastNumber) throws SQLException {
-    try (ResultSet counter = statement.executeQuery(formatSql("SELECT last_number FROM $table_counter"))) {
-      if (!counter.next() || counter.getLong(1) < lastNumber) {
-        throw new IllegalStateException("the session has stored number " + lastNumber + ", which " + tableName
-            + "_counter has not reached: the database was restored, or another outbox has used the session. Delete "
-            + "the rows that the log already has, and use a new session name");
-      }
+    if (!hasReached(statement, SELECT_COUNTER, lastNumber)
+        && !hasReached(statement, SELECT_COUNTER + " FOR UPDATE", lastNumber)) {
+      throw new IllegalStateException("the session has stored number " + lastNumber + ", which " + tableName
+          + "_counter has not reached: the database was restored, or another outbox has used the session. Delete "
+          + "the rows that the log already has, and use a new session name");
+    }
+  }
+
+  private boolean hasReached(Statement statement, String counterQuery, long number) throws SQLException {
+    try (ResultSet counter = statement.executeQuery(formatSql(counterQuery))) {
+      return counter.next() && counter.getLong(1) >= number;
     }
   }
 
