@@ -34,23 +34,35 @@ public final class SnapshotCatalog {
   public record Upload(long snapshotId, long term, String kind, long offset, long sizeBytes, String actor,
       boolean unrestricted) {}
 
-  record Image(List<SnapshotInfo> snapshots, List<Upload> uploads) {}
+  record Image(List<SnapshotInfo> snapshots, List<Upload> uploads, List<Long> unrestrictedIds) {
+    Image(List<SnapshotInfo> snapshots, List<Upload> uploads) {
+      this(snapshots, uploads, List.of());
+    }
+  }
 
   private final List<SnapshotInfo> snapshots;
   private final List<Upload> uploads;
+  /** Kept outside of {@link SnapshotInfo}, which is part of each decision. May name removed snapshots. */
+  private final Set<Long> unrestrictedIds;
 
   SnapshotCatalog(Image image) {
     snapshots = new ArrayList<>(image.snapshots());
     uploads = new ArrayList<>(image.uploads());
+    unrestrictedIds = new HashSet<>(image.unrestrictedIds());
   }
 
   Image toImage() {
-    return new Image(List.copyOf(snapshots), List.copyOf(uploads));
+    return new Image(List.copyOf(snapshots), List.copyOf(uploads), listUnrestrictedIds());
   }
 
   /** Returns the retained snapshots in the order of their offsets. */
   public List<SnapshotInfo> listSnapshots() {
     return List.copyOf(snapshots);
+  }
+
+  /** Returns the ids of the snapshots whose publisher could publish any kind, and thus did not become its owner. */
+  public List<Long> listUnrestrictedIds() {
+    return snapshots.stream().map(SnapshotInfo::snapshotId).filter(unrestrictedIds::contains).toList();
   }
 
   public List<Upload> listUploads() {
@@ -143,6 +155,11 @@ public final class SnapshotCatalog {
   void addSnapshot(SnapshotInfo snapshot) {
     snapshots.add(snapshot);
     snapshots.sort(ORDER);
+  }
+
+  void markUnrestricted(long snapshotId) {
+    unrestrictedIds.retainAll(new HashSet<>(listUnrestrictedIds()));
+    unrestrictedIds.add(snapshotId);
   }
 
   void removeSnapshots(List<SnapshotInfo> removed) {

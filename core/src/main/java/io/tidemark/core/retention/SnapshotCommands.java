@@ -90,8 +90,8 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     data.snapshots.removeUpload(upload.snapshotId());
     return publishSnapshot(new SnapshotInfo(upload.snapshotId(), SnapshotInfo.Form.STORED, upload.kind(),
-        upload.offset(), upload.sizeBytes(), command.sha256(), "", entry.timeMillis(), upload.actor(),
-        upload.unrestricted()));
+        upload.offset(), upload.sizeBytes(), command.sha256(), "", entry.timeMillis(), upload.actor()),
+        upload.unrestricted());
   }
 
   Response publishExternal(SnapshotCommand.PublishExternalSnapshot command) {
@@ -106,8 +106,8 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     return publishSnapshot(
         new SnapshotInfo(entry.index(), SnapshotInfo.Form.EXTERNAL, kind, data.resolveOffset(command.offset()),
-            command.sizeBytes(), sha256, command.uri(), entry.timeMillis(), actor,
-            command.unrestricted() && data.formatVersion >= FormatVersion.V4));
+            command.sizeBytes(), sha256, command.uri(), entry.timeMillis(), actor),
+        command.unrestricted() && data.formatVersion >= FormatVersion.V4);
   }
 
   static String validateKind(String kind) {
@@ -174,8 +174,11 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
     return kind;
   }
 
-  private Response publishSnapshot(SnapshotInfo snapshot) {
+  private Response publishSnapshot(SnapshotInfo snapshot, boolean isUnrestricted) {
     data.snapshots.addSnapshot(snapshot);
+    if (isUnrestricted) {
+      data.snapshots.markUnrestricted(snapshot.snapshotId());
+    }
     data.removeObsoleteSnapshots();
     return new SnapshotResponse.SnapshotPublished(snapshot);
   }

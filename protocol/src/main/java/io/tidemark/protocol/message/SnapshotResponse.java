@@ -18,9 +18,13 @@ public sealed interface SnapshotResponse extends Response {
   @WireTag(117)
   record SnapshotPublished(SnapshotInfo snapshot) implements SnapshotResponse {}
 
-  /** The retained snapshots in the order of their offsets. */
+  /**
+   * The retained snapshots in the order of their offsets.
+   *
+   * @param unrestrictedIds the ids of those whose publisher could publish any kind, and thus did not become its owner
+   */
   @WireTag(118)
-  record SnapshotList(List<SnapshotInfo> snapshots) implements SnapshotResponse {}
+  record SnapshotList(List<SnapshotInfo> snapshots, List<Long> unrestrictedIds) implements SnapshotResponse {}
 
   /** {@code nonce} identifies the run of the replica that flushed. */
   @WireTag(150)

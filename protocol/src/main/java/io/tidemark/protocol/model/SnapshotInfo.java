@@ -5,18 +5,11 @@ package io.tidemark.protocol.model;
  *
  * @param sha256 lowercase hexadecimal; empty if unknown or if there is no content
  * @param uri where an external snapshot is; otherwise empty
- * @param unrestricted whether the publisher had the right to publish any kind, and thus did not become its owner
  */
 public record SnapshotInfo(long snapshotId, Form form, String kind, long offset, long sizeBytes, String sha256,
-    String uri, long timeMillis, String actor, boolean unrestricted) {
+    String uri, long timeMillis, String actor) {
   /** The kind of a snapshot whose publisher names none. */
   public static final String DEFAULT_KIND = "default";
-
-  /** Creates the manifest of a snapshot that is not {@code unrestricted}. */
-  public SnapshotInfo(long snapshotId, Form form, String kind, long offset, long sizeBytes, String sha256, String uri,
-      long timeMillis, String actor) {
-    this(snapshotId, form, kind, offset, sizeBytes, sha256, uri, timeMillis, actor, false);
-  }
 
   /** Where a snapshot's bytes are. */
   public enum Form {

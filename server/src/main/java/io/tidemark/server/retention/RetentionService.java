@@ -194,7 +194,8 @@ public final class RetentionService implements ReplicaService {
       case Query.GetSettings _ -> responder.respond(new Response.Settings(state.getSettings(), state.getBudgetBytes()));
       case Query.ListConsumers _ -> responder.respond(new ConsumerResponse.ConsumerList(explainer.listConsumers()));
       case Query.ListSnapshots _ ->
-          responder.respond(new SnapshotResponse.SnapshotList(state.getSnapshots().listSnapshots()));
+          responder.respond(new SnapshotResponse.SnapshotList(state.getSnapshots().listSnapshots(),
+              state.getSnapshots().listUnrestrictedIds()));
       case Query.PreviewEviction preview -> responder.respond(explainer.previewEviction(preview.name()));
       case Query.ExplainRetention explain -> responder.respond(new RetentionResponse.Explanation(
           explain.knowsArchiveHolder() ? explainer.explainRetention()

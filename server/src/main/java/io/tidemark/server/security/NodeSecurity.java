@@ -232,9 +232,9 @@ public final class NodeSecurity implements ConnectionGate {
     return store.getPolicy().listGrantedUsers();
   }
 
-  /** Returns whether the snapshot's publisher is known to have needed no check of its kind. */
-  boolean isUnrestricted(SnapshotInfo snapshot, String logName) {
-    return snapshot.unrestricted() || store.getPolicy()
+  /** Returns whether the publisher of a snapshot from before format 4 is known to have needed no check of its kind. */
+  boolean wasUnrestrictedAtUpgrade(SnapshotInfo snapshot, String logName) {
+    return store.getPolicy()
         .wasUnrestrictedAtUpgrade(Actors.getUserName(snapshot.actor()), logName, snapshot.timeMillis());
   }
 

@@ -79,7 +79,11 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
           if (!(consumers instanceof ConsumerResponse.ConsumerList consumerList)) {
             return (Failure) consumers;
           }
-          return checkDeclarers(request, use, snapshotList.snapshots(), consumerList.consumers());
+          Set<Long> unrestrictedIds = Set.copyOf(snapshotList.unrestrictedIds());
+          return checkDeclarers(request, use,
+              snapshotList.snapshots().stream().filter(snapshot -> !unrestrictedIds.contains(snapshot.snapshotId()))
+                  .toList(),
+              consumerList.consumers());
         });
   }
 
@@ -175,7 +179,7 @@ record SnapshotKindCheck(NodeSecurity security, MetadataPort metadata, Identity 
   /** Returns the limited users who published the snapshots of {@code kind}, the latest first. */
   private Stream<String> listLimitedPublishers(List<SnapshotInfo> snapshots, String kind) {
     return snapshots.reversed().stream()
-        .filter(snapshot -> snapshot.kind().equals(kind) && !security.isUnrestricted(snapshot, logName))
+        .filter(snapshot -> snapshot.kind().equals(kind) && !security.wasUnrestrictedAtUpgrade(snapshot, logName))
         .map(snapshot -> Actors.getUserName(snapshot.actor()))
         .filter(user -> security.isLimitedToOwnConsumers(Identity.ofUser(user), logName));
   }

@@ -78,6 +78,7 @@ class StaleRightsTest implements MetadataPort, Connection {
   private final List<AccessRecord> committedRecords = new ArrayList<>();
   private final List<String> declarerNames = new ArrayList<>(List.of("blue"));
   private final List<SnapshotInfo> snapshots = new ArrayList<>();
+  private final List<Long> unrestrictedIds = new ArrayList<>();
   private @TempDir Path directory;
   private NodeConfig config;
   private Network network;
@@ -288,6 +289,7 @@ class StaleRightsTest implements MetadataPort, Connection {
     addSnapshot("former", true);
     assertFailure(sendRequest(Identity.ofUser("former"), publication), ErrorCode.ACCESS_DENIED);
     snapshots.removeLast();
+    unrestrictedIds.removeLast();
     addSnapshot("former", false);
 
     Message response = sendRequest(Identity.ofUser("former"), publication);
@@ -331,8 +333,10 @@ class StaleRightsTest implements MetadataPort, Connection {
   }
 
   private void addSnapshot(String user, boolean isUnrestricted) {
-    snapshots.add(new SnapshotInfo(snapshots.size() + 1, SnapshotInfo.Form.STORED, "ledger", 0, 1, "", "", 0, user,
-        isUnrestricted));
+    snapshots.add(new SnapshotInfo(snapshots.size() + 1, SnapshotInfo.Form.STORED, "ledger", 0, 1, "", "", 0, user));
+    if (isUnrestricted) {
+      unrestrictedIds.add(snapshots.getLast().snapshotId());
+    }
   }
 
   private Message declareKind(String kind) {
@@ -459,6 +463,6 @@ class StaleRightsTest implements MetadataPort, Connection {
         .toList();
     return CompletableFuture.completedFuture(query instanceof Query.ListConsumers
         ? new ConsumerResponse.ConsumerList(declarers)
-        : new SnapshotResponse.SnapshotList(List.copyOf(snapshots)));
+        : new SnapshotResponse.SnapshotList(List.copyOf(snapshots), List.copyOf(unrestrictedIds)));
   }
 }
