@@ -93,6 +93,11 @@ public record ArchiveKeys(String logName, String instance) {
     return getClusterId().equals(clusterId);
   }
 
+  /** Returns the key of the object which states that the instance has stored a manifest. */
+  public String getStartKey() {
+    return getDirectory() + "started";
+  }
+
   /** Returns the key of the {@link Retirement}. */
   String getRetirementKey() {
     return getDirectory() + "retired";

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Reads an archive without a cluster. Its methods block, and throw {@link ArchiveException}. */
@@ -38,18 +39,57 @@ public final class ArchiveReader {
     });
   }
 
+  /**
+   * Like {@link #listManifests(String, BiConsumer)}, but an instance that has lost its manifest counts as damaged too.
+   */
+  List<Manifest> listRequiredManifests(String logName, BiConsumer<ArchiveKeys, ArchiveException> onDamage) {
+    return listManifests(logName, keys -> findManifest(keys).or(() -> findRequiredManifest(keys)), onDamage);
+  }
+
   /** Like {@link #listManifests(String)}, but passes each instance with a damaged manifest to {@code onDamage}. */
   List<Manifest> listManifests(String logName, BiConsumer<ArchiveKeys, ArchiveException> onDamage) {
+    return listManifests(logName, this::findManifest, onDamage);
+  }
+
+  private List<Manifest> listManifests(String logName, Function<ArchiveKeys, Optional<Manifest>> find,
+      BiConsumer<ArchiveKeys, ArchiveException> onDamage) {
     List<Manifest> manifests = new ArrayList<>();
     for (String instance : awaitResult(store.listNames(logName + "/", "", Integer.MAX_VALUE))) {
       var keys = new ArchiveKeys(logName, instance);
       try {
-        findManifest(keys).ifPresent(manifests::add);
+        find.apply(keys).ifPresent(manifests::add);
       } catch (ArchiveException e) {
         onDamage.accept(keys, e.requireDamage());
       }
     }
     return manifests;
+  }
+
+  /**
+   * Returns nothing only for an instance that is retired or has yet to store its first manifest. Release 0.3.0 stored
+   * neither claims nor the start object, so its entries must do as the evidence of a manifest.
+   */
+  private Optional<Manifest> findRequiredManifest(ArchiveKeys keys) {
+    // The directory of another URI can be among the instances, and has no entries.
+    if (!hasNames(keys.getEntryDirectory()) || hasNames(keys.getWriterDirectory()) && !hasObject(keys.getStartKey())) {
+      return Optional.empty();
+    }
+    // The first manifest or a retirement may have been stored meanwhile.
+    Optional<Manifest> manifest = findManifest(keys);
+    if (manifest.isEmpty() && !hasObject(keys.getRetirementKey())) {
+      throw new ArchiveException(ArchiveException.Kind.MISSING, store.getUri(), keys.getManifestDirectory(),
+          "the instance has no manifest. Put it back, or give the instance up with 'archive retire "
+              + keys.getClusterId() + " --instance " + keys.instance() + " --force'");
+    }
+    return manifest;
+  }
+
+  private boolean hasObject(String key) {
+    return awaitResult(ArchiveException.recoverMissing(store.readObject(key, 0, 1))).isPresent();
+  }
+
+  private boolean hasNames(String directory) {
+    return !awaitResult(store.listNames(directory, "", 1)).isEmpty();
   }
 
   /** Selects as an {@link InstanceSelector} does. {@code instance} may be empty. */
@@ -59,8 +99,7 @@ public final class ArchiveReader {
 
   /** Returns whether the log was deleted, or went on without this archive. */
   public boolean isClosed(Manifest manifest) {
-    return manifest.deleted()
-        || awaitResult(ArchiveException.recoverMissing(store.readObject(manifest.getEndKey(), 0, 1))).isPresent();
+    return manifest.deleted() || hasObject(manifest.getEndKey());
   }
 
   /** Passes the entries from the one with {@code fromOffset} on to {@code visitor}, until it returns false. */

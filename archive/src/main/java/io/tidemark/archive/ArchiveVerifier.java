@@ -41,7 +41,9 @@ public final class ArchiveVerifier {
     ArchiveReplay replay = new ArchiveReplay(reader, manifest, Long.MAX_VALUE);
     List<SnapshotInfo> snapshots = replay.listStoredSnapshots().stream()
         .filter(snapshot -> manifest.snapshotIds().contains(snapshot.snapshotId())).toList();
-    snapshots.forEach(new InstanceBlobs(reader.getStore(), keys)::verifySnapshot);
+    var blobs = new InstanceBlobs(reader.getStore(), keys);
+    snapshots.forEach(blobs::verifySnapshot);
+    blobs.verifyOtherSnapshots(manifest.floorOffset(), snapshots);
     return new Report(keys.logName(), keys.instance(), manifest.floorOffset(), tail.getEndOffset(),
         tail.bytePosition() - start.bytePosition(), snapshots.size(),
         replay.listStoredSnapshots().stream().map(SnapshotInfo::snapshotId)

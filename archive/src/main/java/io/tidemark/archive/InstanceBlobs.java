@@ -11,18 +11,50 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Verifies and completes the stored snapshots and decision pages of one instance. Its methods block. */
 record InstanceBlobs(ObjectStore store, ArchiveKeys keys) {
+  private static final String FIRST_PART_SUFFIX = ".0";
+
   /** Throws {@link ArchiveException} if the snapshot is missing or damaged. */
   void verifySnapshot(SnapshotInfo snapshot) {
-    ArchivedBlob blob = new ArchivedBlob(store, keys.formatSnapshotKey(snapshot));
+    verifyContent(new ArchivedBlob(store, keys.formatSnapshotKey(snapshot)), snapshot.sha256());
+  }
+
+  /**
+   * Verifies the complete snapshots from {@code floorOffset} on that are not among {@code verified}. A restore to an
+   * offset needs them. An incomplete one was replaced during its upload, or is being uploaded.
+   */
+  void verifyOtherSnapshots(long floorOffset, List<SnapshotInfo> verified) {
+    Set<String> verifiedKeys = verified.stream().map(keys::formatSnapshotKey).collect(Collectors.toSet());
+    ArchiveKeys.parseNames(ArchiveReader.awaitResult(store.listNames(keys.getSnapshotDirectory(),
+        ArchiveKeys.formatName(floorOffset, 0), Integer.MAX_VALUE))).stream()
+        .filter(name -> name.text().endsWith(FIRST_PART_SUFFIX))
+        .map(name -> keys.getSnapshotDirectory() + name.text().substring(0, name.text().lastIndexOf('.')))
+        .filter(key -> !verifiedKeys.contains(key)).forEach(key -> {
+          try {
+            verifyContent(new ArchivedBlob(store, key), key.substring(key.lastIndexOf('-') + 1));
+          } catch (ArchiveException e) {
+            if (e.getKind() != ArchiveException.Kind.MISSING) {
+              throw e;
+            }
+          }
+        });
+  }
+
+  private void verifyContent(ArchivedBlob blob, String sha256) {
     MessageDigest digest = Checksums.createSha256();
-    for (long position = 0; position <= snapshot.sizeBytes(); position += ArchivedBlob.PART_BYTES) {
-      digest.update(ArchiveReader.awaitResult(blob.readBytes(position, ArchivedBlob.PART_BYTES)));
-    }
-    if (!HexFormat.of().formatHex(digest.digest()).equalsIgnoreCase(snapshot.sha256())) {
+    byte[] part;
+    long position = 0;
+    do {
+      part = ArchiveReader.awaitResult(blob.readBytes(position, ArchivedBlob.PART_BYTES));
+      digest.update(part);
+      position += part.length;
+    } while (part.length == ArchivedBlob.PART_BYTES);
+    if (!HexFormat.of().formatHex(digest.digest()).equalsIgnoreCase(sha256)) {
       throw createDamage(blob, "its SHA-256 does not match");
     }
   }

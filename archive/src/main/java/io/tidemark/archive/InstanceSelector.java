@@ -78,6 +78,9 @@ public final class InstanceSelector {
   /** Returns the manifest of an unpartitioned log, or those of all partitions, whose log ids are consecutive. */
   public List<Manifest> selectPartitions(String logName) {
     List<Manifest> manifests = listFirstNames(logName).flatMap(name -> listManifests(name).stream()).toList();
+    if (manifests.isEmpty() && hasLaterPartition(logName)) {
+      throw createMissingPartition(Partitions.formatName(logName, 0), "log " + Names.quote(logName));
+    }
     Manifest first = requireOne(logName, addAbandoned(omitReplaced(manifests), manifests),
         listFirstNames(logName).flatMap(name -> listAllManifests(name).stream()).toList());
     return Stream.concat(Stream.of(first), IntStream.range(1, first.descriptor().partitionCount())
@@ -165,8 +168,7 @@ public final class InstanceSelector {
     requireIntact(name, keys -> selectors.contains(keys.instance()) || !hasNamed && keys.instance()
         .startsWith(first.keys().getClusterId() + "-" + (first.descriptor().logId() + index) + "-"));
     if (all.isEmpty()) {
-      throw new ArchiveException(ArchiveException.Kind.MISSING, reader.getStore().getUri(), name + "/",
-          "the archive lacks partition " + name + " of instance " + first.keys().instance());
+      throw createMissingPartition(name, "instance " + first.keys().instance());
     }
     if (all.size() > 1 && all.stream().noneMatch(this::isNamed)
         && isReplaced(first, listAllManifests(first.keys().logName()))) {
@@ -177,6 +179,16 @@ public final class InstanceSelector {
         : candidates.stream().filter(manifest -> getSiteName(manifest).equals(getSiteName(first))
             || selectors.contains(getSiteName(manifest))).toList(),
         all);
+  }
+
+  private boolean hasLaterPartition(String logName) {
+    return reader.listLogNames().stream().filter(name -> Partitions.getLogName(name).equals(logName))
+        .flatMap(name -> listManifests(name).stream()).anyMatch(manifest -> !isNamed(manifest));
+  }
+
+  private ArchiveException createMissingPartition(String name, String owner) {
+    return new ArchiveException(ArchiveException.Kind.MISSING, reader.getStore().getUri(), name + "/",
+        "the archive lacks partition " + name + " of " + owner);
   }
 
   private boolean isSelected(Manifest manifest) {
@@ -277,7 +289,8 @@ public final class InstanceSelector {
 
   /** Omits the damaged ones. */
   private List<Manifest> listAllManifests(String logName) {
-    return manifestsByLogName.computeIfAbsent(logName, name -> reader.listManifests(name, damagesByInstance::put));
+    return manifestsByLogName.computeIfAbsent(logName,
+        name -> reader.listRequiredManifests(name, damagesByInstance::put));
   }
 
   private static Stream<String> listFirstNames(String logName) {

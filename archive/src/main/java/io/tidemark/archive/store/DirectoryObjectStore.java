@@ -21,7 +21,6 @@ import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -31,10 +30,6 @@ final class DirectoryObjectStore extends PooledObjectStore {
 
   /** The JDK copies a heap buffer through a direct one of the same size, which it keeps for each thread. */
   private static final int MAX_TRANSFER_BYTES = 256 << 10;
-
-  /** The delay doubles with each retry, so a read fails as damaged after 3.1 s. */
-  private static final Duration FIRST_READ_RETRY_DELAY = Duration.ofMillis(100);
-  private static final int MAX_READ_RETRY_COUNT = 5;
 
   /** No write takes this long, so the node that began an older temporary file was killed. */
   private static final Duration TEMPORARY_FILE_TIMEOUT = Duration.ofHours(1);
@@ -76,29 +71,21 @@ final class DirectoryObjectStore extends PooledObjectStore {
 
   @Override
   public CompletableFuture<byte[]> readObject(String key, int position, int maxBytes) {
-    return submitCall(key, () -> readFile(key, position, maxBytes));
-  }
-
-  /** A file that opens but stays unreadable for seconds, while the store's marker is readable, has a bad sector. */
-  private byte[] readFile(String key, int position, int maxBytes) throws IOException {
-    for (int retryCount = 0;; retryCount++) {
+    return submitRead(key, () -> {
       try (FileChannel channel = FileChannel.open(root.resolve(key))) {
         try {
           return readBytes(channel, position, maxBytes);
         } catch (ClosedChannelException e) {
           throw e;
         } catch (IOException e) {
-          readMarker();
-          if (retryCount == MAX_READ_RETRY_COUNT) {
-            throw new ArchiveException(ArchiveException.Kind.DAMAGED, getUri(), key, e.toString());
-          }
+          throw new UnreadableContentException(e.toString());
         }
       }
-      LockSupport.parkNanos(FIRST_READ_RETRY_DELAY.toNanos() << retryCount);
-    }
+    });
   }
 
-  private void readMarker() throws IOException {
+  @Override
+  void readMarker() throws IOException {
     try (Stream<Path> markers = Files.list(root.resolve(MARKER_DIRECTORY))) {
       Files.readAllBytes(markers.filter(path -> !String.valueOf(path.getFileName()).startsWith(TEMPORARY_PREFIX))
           .findFirst().orElseThrow());
@@ -148,9 +135,6 @@ final class DirectoryObjectStore extends PooledObjectStore {
   /** Without the root, the file system is probably not mounted, which says nothing about the object. */
   @Override
   ArchiveException translateFailure(String key, Exception cause) {
-    if (cause instanceof ArchiveException failure) {
-      return failure;
-    }
     return cause instanceof NoSuchFileException && Files.isDirectory(root)
         ? new ArchiveException(ArchiveException.Kind.MISSING, getUri(), key, "")
         : new ArchiveException(ArchiveException.Kind.UNAVAILABLE, getUri(), key, cause.toString());

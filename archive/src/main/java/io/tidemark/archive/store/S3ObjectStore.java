@@ -2,7 +2,10 @@ package io.tidemark.archive.store;
 
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
 import java.io.SequenceInputStream;
+import java.net.SocketException;
 import java.net.URI;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -23,6 +26,9 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3ObjectStore extends PooledObjectStore {
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int MAX_PAGE_SIZE = 1000;
+
+  /** {@code receivedBytes} is less than the length of {@code bytes} if the server has ended the response early. */
+  private record Content(byte[] bytes, int receivedBytes) {}
 
   private final Supplier<S3Client> client;
   private final String bucket;
@@ -48,24 +54,51 @@ final class S3ObjectStore extends PooledObjectStore {
 
   @Override
   public CompletableFuture<byte[]> readObject(String key, int position, int maxBytes) {
+    return submitRead(key, () -> readRange(prefix + key, position, maxBytes));
+  }
+
+  @Override
+  void readMarker() throws IOException {
+    List<S3Object> markers = client.get()
+        .listObjectsV2(request -> request.bucket(bucket).prefix(prefix + MARKER_DIRECTORY + "/").maxKeys(1)).contents();
+    if (markers.isEmpty()) {
+      throw new IOException("the object is unreadable, and the store has no marker");
+    }
+    readRange(markers.getFirst().key(), 0, 1);
+  }
+
+  /** A store with checksums of its own ends the response at a damaged block. */
+  private byte[] readRange(String fullKey, int position, int maxBytes) throws IOException {
     String range = "bytes=" + position + "-" + (position + (maxBytes - 1L));
-    return submitCall(key, () -> {
-      try {
-        return client.get().getObject(request -> request.bucket(bucket).key(prefix + key).range(range),
-            (response, input) -> {
-              byte[] bytes = new byte[Math.clamp(response.contentLength(), 0, maxBytes)];
-              if (input.readNBytes(bytes, 0, bytes.length) < bytes.length) {
-                throw new IOException("the response ended before its Content-Length");
-              }
-              return bytes;
-            });
-      } catch (S3Exception e) {
-        if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
-          return new byte[0];
-        }
-        throw e;
+    try {
+      Content content = client.get().getObject(request -> request.bucket(bucket).key(fullKey).range(range),
+          (response, input) -> readAvailable(input, Math.clamp(response.contentLength(), 0, maxBytes)));
+      if (content.receivedBytes < content.bytes.length) {
+        throw new UnreadableContentException(
+            "the response ended after " + content.receivedBytes + " of " + content.bytes.length + " bytes");
       }
-    });
+      return content.bytes;
+    } catch (S3Exception e) {
+      if (e.statusCode() == RANGE_NOT_SATISFIABLE) {
+        return new byte[0];
+      }
+      throw e;
+    }
+  }
+
+  private static Content readAvailable(InputStream input, int sizeBytes) throws IOException {
+    byte[] bytes = new byte[sizeBytes];
+    int receivedBytes = 0;
+    try {
+      for (int count = 0; count >= 0 && receivedBytes < sizeBytes; receivedBytes += Math.max(count, 0)) {
+        count = input.read(bytes, receivedBytes, sizeBytes - receivedBytes);
+      }
+    } catch (InterruptedIOException | SocketException e) {
+      throw e;
+    } catch (IOException _) {
+      // The JDK reports a premature end as a plain IOException.
+    }
+    return new Content(bytes, receivedBytes);
   }
 
   @Override

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -17,9 +18,13 @@ import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.internal.WebIdentityCredentialsUtils;
 
 class ObjectStoresTest {
@@ -121,6 +126,34 @@ class ObjectStoresTest {
       Files.move(intact, object, StandardCopyOption.ATOMIC_MOVE);
 
       assertThat(read.join()).containsExactly(7);
+    }
+  }
+
+  /** MinIO answers like that for an object with a flipped bit. A faulty network ends responses at varying positions. */
+  @Tag("long")
+  @ParameterizedTest
+  @CsvSource({"0, DAMAGED", "1, UNAVAILABLE"})
+  void responseThatAlwaysEndsAtTheSamePositionShowsDamage(int positionStep, ArchiveException.Kind expectedKind)
+      throws IOException {
+    AtomicInteger sentBytes = new AtomicInteger();
+    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.createContext("/", exchange -> {
+      byte[] listing = "<ListBucketResult><Contents><Key>@stores/1</Key></Contents></ListBucketResult>"
+          .getBytes(StandardCharsets.UTF_8);
+      boolean isDamaged = exchange.getRequestURI().getPath().endsWith("/object");
+      exchange.sendResponseHeaders(200, listing.length);
+      exchange.getResponseBody().write(listing, 0, isDamaged ? sentBytes.addAndGet(positionStep) : listing.length);
+      exchange.getResponseBody().flush();
+      exchange.close();
+    });
+    server.start();
+    try (var stores = new ObjectStores(
+        new S3Options("http://127.0.0.1:" + server.getAddress().getPort(), "us-east-1", "id", "secret"))) {
+      assertThatThrownBy(stores.openStore("s3://bucket").readObject("object", 0, 50)::join)
+          .hasMessageContaining("the response ended after")
+          .matches(error -> ArchiveException.hasKind(error, expectedKind));
+    } finally {
+      server.stop(0);
     }
   }
 

@@ -88,6 +88,8 @@ final class ArchiveCoordinator {
   /** Whether a majority of the voters has read the store's marker during this leadership. */
   private boolean storeConfirmed;
   private boolean instanceClaimed;
+  /** Whether this leadership has stored the object that tells a lost manifest from one that was never written. */
+  private boolean startStored;
   private boolean probingAfterFailure;
   private boolean committing;
   private int commitFailureCount;
@@ -359,11 +361,15 @@ final class ArchiveCoordinator {
     String manifestName = ArchiveKeys.formatName(term, ++manifestCount);
     var command = new LeaderCommand.CommitArchive(epoch, state.archived().index(), index.keptRootCount(),
         index.listAddedRoots(), snapshotIds, nextPageIndex, closes);
+    boolean hasCommitted = startStored;
     committing = true;
     archive.runOnTree(
         tree -> (commitFailureCount == 0 ? CompletableFuture.completedFuture(null) : tree.checkStore())
             .thenCompose(_ -> index.putNodes(tree.store()))
             .thenCompose(_ -> manifest.putManifest(tree.store(), manifestName))
+            .thenCompose(_ -> hasCommitted
+                ? CompletableFuture.completedFuture(null)
+                : tree.store().putObject(keys.getStartKey(), List.of(new byte[1])))
             // The store may have been replaced by an older copy since the upload was verified.
             .thenCompose(_ -> new ArchiveTree(tree.store(), tree.cache(), objects).checkStore())
             .thenCompose(_ -> manifest.isNewest(tree.store(), manifestName)),
@@ -398,6 +404,7 @@ final class ArchiveCoordinator {
       LOGGER.info("log {}: uploads to the archive succeed again", replica.context().descriptor().name());
     }
     committing = false;
+    startStored = true;
     commitFailureCount = 0;
     progressNanos = replica.getNanoTime();
     firstFailureNanos = OptionalLong.empty();

@@ -231,9 +231,12 @@ public final class ArchiveRun {
    */
   private void trustDisksIfWaiting(ArchivedHistory history) {
     runFor(Duration.ofSeconds(10).toNanos());
-    if (history.findState().isEmpty()) {
-      history.site().getNodes().forEach(node -> awaitResult(history.site().getClient().sendRequest(node,
-          new ReplicaRequest.TrustDisk(history.log().logId(), "operator", "all nodes were restored"), TIMEOUT)));
+    List<SimulatedNode> nodes = history.site().getNodes();
+    for (long logId : List.of(LogDescriptor.METADATA_LOG_ID, history.log().logId())) {
+      if (!nodes.stream().allMatch(node -> node.isActive(logId))) {
+        nodes.forEach(node -> awaitResult(history.site().getClient().sendRequest(node,
+            new ReplicaRequest.TrustDisk(logId, "operator", "all nodes were restored"), TIMEOUT)));
+      }
     }
   }
 

@@ -1,20 +1,28 @@
 package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
+import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that is unavailable, outdated, full or damaged, and the remedies that the manual gives. */
 class ArchiveStoreFaultsTest extends ArchiveScenario {
@@ -189,6 +197,72 @@ class ArchiveStoreFaultsTest extends ArchiveScenario {
     appendAndArchive("b", 3);
 
     assertThat(Retirement.hasCompleteSuccessor(createReader(), former)).isFalse();
+  }
+
+  @Test
+  void followerWhoseStoreHangsDoesNotDelayTheUploads() {
+    startWithLog(3);
+    appendAndArchive("a", 1);
+    int leaderId = cluster.getNode(1).findStatus(log.logId()).orElseThrow().leaderId();
+    cluster.getObjectStore().setHungNodes(List.of(leaderId % 3 + 1));
+
+    for (int count = 0; count < 400; count++) {
+      long offset = appendValue(log, "b".repeat(20_000));
+      cluster.runFor(Duration.ofMillis(100));
+      assertThat(offset - findState().orElseThrow().findArchive().orElseThrow().archived().offset()).isLessThan(30);
+    }
+  }
+
+  /** Release 0.3.0 stored neither claims nor the start object. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void instanceWithoutItsManifestIsDamagedUntilItIsRetired(boolean isOfFormat3) {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    backUpAllNodes();
+    appendAndArchive("discarded", 1);
+    restoreDisksAndReboot();
+    appendAndArchive("b", 1);
+    ArchiveKeys keys = createReader().selectManifest(LOG_NAME, "").keys();
+    cluster.getNode(1).kill();
+    for (String infix : isOfFormat3 ? List.of("/manifests/", "/writers/", "/started") : List.of("/manifests/")) {
+      listKeys(keys.instance() + infix).forEach(cluster.getObjectStore().getObjects()::remove);
+    }
+
+    assertThatThrownBy(() -> readArchive("")).isInstanceOf(ArchiveException.class)
+        .hasMessageContainingAll("has no manifest", keys.instance());
+    new InstanceSelector(createReader(), List.of(keys.instance())).listNamedDamaged()
+        .forEach(damaged -> Retirement.retireDamagedInstance(createReader(), damaged));
+    assertThat(readArchive("")).containsExactly("a0", "discarded0");
+  }
+
+  @Test
+  void firstPartitionWithoutAnUploadFailsOnlyItsLog() {
+    startWithLog(1);
+    cluster.getObjectStore().refuseRequests((operation, key) -> operation == SimulatedObjectStore.Operation.PUT
+        && key.startsWith(Partitions.formatName("events", 0)) && key.contains("/manifests/"));
+    awaitResult(cluster.client.getAsyncClient().createLog("events", Map.of("archive-uri", SimulatedObjectStore.URI),
+        Optional.empty(), 2, TIMEOUT));
+    cluster.runFor(TIMEOUT);
+
+    assertThatThrownBy(() -> new InstanceSelector(createReader(), List.of()).selectPartitions("events"))
+        .isInstanceOf(ArchiveException.class).hasMessageContaining("lacks partition");
+  }
+
+  @Test
+  void verificationReadsAReplacedSnapshot() {
+    startWithLog(1);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("snapshots-per-kind", "1")));
+    for (int offset = 1; offset <= 2; offset++) {
+      appendAndArchive("a", 1);
+      awaitResult(cluster.client.uploadSnapshot(log, offset, "ledger", new byte[1000]));
+    }
+    appendAndArchive("b", 1);
+    assertThat(readArchive("")).hasSize(3);
+
+    cluster.getObjectStore().getObjects().get(listKeys("/snapshots/").getFirst())[500] ^= 1;
+
+    assertThatThrownBy(() -> readArchive("")).hasMessageContaining("SHA-256");
   }
 
   private long getStoredBytes() {
