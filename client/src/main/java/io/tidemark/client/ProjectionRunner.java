@@ -62,6 +62,7 @@ public final class ProjectionRunner {
           }
         }
       } while (!stopSignal.await(ProjectionState.RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS));
+      state.saveOnlyState(state.queryFloor());
     } catch (InterruptedException e) {
       throw BlockingClient.restoreInterrupt(e);
     }
@@ -77,6 +78,7 @@ public final class ProjectionRunner {
         batch.forEach(record -> state.applyRecord(record, history));
         state.finishBatch(batch, reader);
       }
+      state.saveOnlyState(state.queryFloor());
       state.finishReading(reader);
     }
   }

@@ -1,9 +1,11 @@
 package io.tidemark.client;
 
 import io.tidemark.client.internal.CheckpointWriter;
+import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.RecordFilter;
@@ -28,6 +30,8 @@ final class ProjectionState {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProjectionRunner.class);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(5);
+  private static final Duration FLOOR_TIMEOUT = Duration.ofSeconds(5);
   private static final Set<ErrorCode> RETRIED_CODES = Set.of(ErrorCode.NO_QUORUM, ErrorCode.UNREACHABLE,
       ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNKNOWN_SNAPSHOT);
 
@@ -44,6 +48,9 @@ final class ProjectionState {
   private volatile long nextOffset;
   /** The offset of the newest snapshot that a restart could restore, or 0. */
   private long snapshotOffset;
+  private long firstOffset;
+  /** The highest floor that was seen since the consumer was opened. */
+  private long floorOffset;
   private long snapshotNanos = System.nanoTime();
   private OptionalLong logId = OptionalLong.empty();
   /** Whether a call that changes the projection is in progress or has thrown, so that its state is unknown. */
@@ -112,11 +119,11 @@ final class ProjectionState {
     Optional<SnapshotInfo> snapshot = snapshots.findNewest();
     snapshotOffset = snapshot.map(SnapshotInfo::offset).orElse(0L);
     Response.LogLocation location = checkLogIdentity();
+    firstOffset = location.firstOffset();
     long recoverableOffset = location.resolveOffset(getRecoverableOffset());
     // After an eviction the state in memory may be all that is left; the next snapshot makes it recoverable again.
-    long checkpointOffset = recoverableOffset >= admin.getOffsets(options.logName()).floorOffset()
-        ? recoverableOffset
-        : Math.max(nextOffset, snapshotOffset);
+    floorOffset = admin.getOffsets(options.logName()).floorOffset();
+    long checkpointOffset = recoverableOffset >= floorOffset ? recoverableOffset : Math.max(nextOffset, snapshotOffset);
     ConsumerInfo consumer = registration.openConsumerAt(checkpointOffset);
     // The previous instance ran until the takeover, which an outage may have delayed.
     if (loadDurableOffset()) {
@@ -138,6 +145,7 @@ final class ProjectionState {
     opened = new OpenedConsumer(location, consumer,
         new CheckpointWriter(client.getBlockingClient().async, location, consumer));
     checkpointNanos = System.nanoTime();
+    saveOnlyState(floorOffset);
     return consumer;
   }
 
@@ -173,7 +181,8 @@ final class ProjectionState {
       history.setHistory(reader.getHistory());
       nextOffset = batch.nextOffset();
     }
-    boolean isSnapshotDue = hasElapsed(snapshotNanos, options.snapshotInterval());
+    boolean isSnapshotDue = hasElapsed(snapshotNanos, options.snapshotInterval())
+        || isOnlyState() && hasElapsed(snapshotNanos, SNAPSHOT_RETRY_DELAY);
     if (isSnapshotDue) {
       publishPeriodicSnapshot();
     }
@@ -192,6 +201,27 @@ final class ProjectionState {
       publishPeriodicSnapshot();
     }
     moveCheckpoint(reader);
+  }
+
+  /** Returns the log's floor, or 0 if it is unavailable, so that an outage hardly delays a stop or a handover. */
+  long queryFloor() {
+    BlockingClient calls = client.getBlockingClient();
+    Response response = calls.await(calls.async.resolveLog(options.logName(), FLOOR_TIMEOUT)
+        .thenCompose(location -> calls.async.queryLog(location, new Query.GetOffsets(), FLOOR_TIMEOUT))
+        .exceptionally(Failures::unwrapFailure));
+    return response instanceof Response.Offsets offsets ? offsets.floorOffset() : 0;
+  }
+
+  /** Publishes a snapshot if nothing else can restore the state, as after an eviction and a cut to {@code offset}. */
+  void saveOnlyState(long offset) {
+    floorOffset = Math.max(floorOffset, offset);
+    if (isOnlyState()) {
+      publishPeriodicSnapshot();
+    }
+  }
+
+  private boolean isOnlyState() {
+    return !applying && Math.max(firstOffset, getRecoverableOffset()) < floorOffset && nextOffset >= floorOffset;
   }
 
   /** Adopts the offset of storage that another instance may have advanced. Returns whether it did. */

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The shards and the subscription of one call of {@link ShardedProjectionRunner#run()}. */
@@ -91,6 +92,12 @@ final class ShardedProjectionRun implements AutoCloseable {
 
   /** Saves the progress of the selected shards, and removes them. */
   void releaseShards(Predicate<Integer> isReleased) {
+    List<ProjectionState> released = Stream.concat(shards.entrySet().stream(), refusedShards.entrySet().stream())
+        .filter(shard -> isReleased.test(shard.getKey())).map(Map.Entry::getValue).toList();
+    if (!released.isEmpty()) {
+      long floorOffset = released.get(0).queryFloor();
+      released.forEach(shard -> shard.saveOnlyState(floorOffset));
+    }
     refusedShards.keySet().removeIf(isReleased);
     List<Integer> indexes = shards.keySet().stream().filter(isReleased).toList();
     LogReader current = reader;
