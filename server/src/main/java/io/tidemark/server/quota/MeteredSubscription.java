@@ -47,6 +47,9 @@ final class MeteredSubscription implements Connection, ForwardingPolicy, ReadMet
   private long grantedBytes;
   private volatile boolean withholdsCredit;
   private volatile boolean opened;
+  /** The last of the {@link ReadRounds} in which a message of this subscription has left the user in debt. */
+  private volatile long servedRound = -1;
+  private boolean awaitsRound;
   private boolean closed;
 
   MeteredSubscription(UserUsage usage, Connection connection, long requestId, ConnectionListener target,
@@ -124,6 +127,7 @@ final class MeteredSubscription implements Connection, ForwardingPolicy, ReadMet
     }
     connection.send(id, sent, payload);
     if (isLimited && message instanceof ReadResponse.Records && exceedsMaxDebt()) {
+      servedRound = usage.readRounds.recordTurn();
       usage.listSubscriptions().forEach(MeteredSubscription::scheduleAdjustment);
     } else if (isLimited || withholdsCredit) {
       scheduleAdjustment();
@@ -201,9 +205,28 @@ final class MeteredSubscription implements Connection, ForwardingPolicy, ReadMet
     long targetBytes = Math.min(sliceBytes, offeredBytes - totalBytes);
     long creditBytes = grantedBytes - totalBytes;
     if (creditBytes > 2 * sliceBytes
-        || targetBytes > 0 && creditBytes <= targetBytes / 2 && (hasPassed && !isInDebt || throttle.tryPass(0))) {
+        || targetBytes > 0 && creditBytes <= targetBytes / 2 && (hasPassed && !isInDebt || throttle.tryPass(0))
+            && takeTurn()) {
       grantCredit(targetBytes - creditBytes);
     }
+  }
+
+  /** Returns false if this subscription has had its turn, and then adjusts the credit again after the others' time. */
+  private boolean takeTurn() {
+    long round = servedRound;
+    if (!usage.readRounds.isCurrent(round) || usage.getSubscriptionCount() == 1) {
+      return true;
+    }
+    if (!awaitsRound) {
+      awaitsRound = true;
+      long turnCount = usage.readRounds.getTurnCount();
+      getEventLoop().schedule(ReadRounds.TURN_DELAY_NANOS, () -> dispatch(() -> {
+        awaitsRound = false;
+        usage.readRounds.endIdleRound(round, turnCount);
+        adjustCredit(false);
+      }));
+    }
+    return false;
   }
 
   private void grantCredit(long changeBytes) {

@@ -19,6 +19,7 @@ public final class UserUsage {
   /** In the order of their opening. */
   private final Set<MeteredSubscription> subscriptions = new LinkedHashSet<>();
   final AtomicLong delayedBytes = new AtomicLong();
+  final ReadRounds readRounds = new ReadRounds();
   private long connectionCount;
   private long refusedConnectionCount;
 

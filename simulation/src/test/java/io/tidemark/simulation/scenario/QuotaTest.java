@@ -19,10 +19,12 @@ import io.tidemark.simulation.cluster.CheckedSession;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -135,6 +137,32 @@ class QuotaTest extends Scenario {
 
     assertThat(deliveredCount).hasValue(1);
     cluster.runUntil("all batches", () -> deliveredCount.get() == 6, ofSeconds(30));
+  }
+
+  @Test
+  void servesEachSubscriptionWithLargeBatchesInTurn() {
+    int subscriptionCount = 16;
+    int roundCount = 3;
+    CheckedSession session = cluster.awaitResult(client.openSession(log, ""));
+    IntStream.range(0, 30).forEach(index -> cluster.awaitResult(session.append(RECORD.repeat(10))));
+    setQuota(Quota.UNLIMITED, RATE);
+    SimulatedClient user = connectUser();
+    List<Long> servedIds = new ArrayList<>();
+    cluster.getNetwork().addObserver(frame -> {
+      if (frame.message() instanceof ReadResponse.Records && frame.receiverId() == user.getHostId()) {
+        servedIds.add(frame.requestId());
+      }
+    });
+    for (int count = 0; count < subscriptionCount; count++) {
+      user.readRecords(log, new SubscriptionSpec(0, true, false, nodeB.getNodeId(), "", TIMEOUT));
+    }
+
+    // A batch takes just under 1 s of the quota.
+    cluster.runUntil("the rounds", () -> servedIds.size() >= roundCount * subscriptionCount,
+        ofSeconds(roundCount * subscriptionCount));
+
+    assertThat(servedIds.stream().collect(Collectors.groupingBy(id -> id, Collectors.counting())).values())
+        .hasSize(subscriptionCount).allSatisfy(count -> assertThat(count).isBetween(roundCount - 1L, roundCount + 1L));
   }
 
   @Test
