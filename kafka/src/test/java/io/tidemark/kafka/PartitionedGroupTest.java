@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.TidemarkAdmin;
+import io.tidemark.protocol.model.RecordFilter;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -38,6 +40,19 @@ class PartitionedGroupTest {
     admin.unregisterConsumer("declared", "billing");
     assertThat(cutPartitions).allSatisfy(partition -> assertThat(admin.trimLog(partition).floorOffset()).isEqualTo(2));
     admin.deleteLog("declared");
+  }
+
+  @Test
+  void refusesAGroupWithTheNameOfAFilteredConsumer(TestCluster cluster) throws IOException {
+    String logName = cluster.createLog(1);
+    long epoch = cluster.getAdmin().registerConsumer(logName,
+        ConsumerRegistration.fromFloor("filtered").withFilter(RecordFilter.ALL.withKey(new byte[1]))).epoch();
+
+    try (WireClient client = cluster.connectTo(cluster.findCoordinator())) {
+      assertThat(Errors.forCode(Requests.joinGroup(client, "filtered", logName).errorCode()))
+          .isEqualTo(Errors.POLICY_VIOLATION);
+    }
+    assertThat(cluster.getAdmin().listConsumers(logName).getFirst().epoch()).isEqualTo(epoch);
   }
 
   @Test

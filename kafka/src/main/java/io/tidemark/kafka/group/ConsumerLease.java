@@ -242,6 +242,11 @@ final class ConsumerLease {
         return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED,
             "consumer '" + name + "' of log '" + location.name() + "' was moved; read the committed offset again"));
       }
+      if (isJoining && start.consumer().filter(consumer -> !consumer.filter().matchesAll()).isPresent()) {
+        return CompletableFuture.completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, "consumer '" + name
+            + "' of log '" + location.name() + "' reads only [" + start.consumer().get().filter() + "], and a Kafka "
+            + "fetch has no filter; use another group id, or register the consumer without filter and shards"));
+      }
       if (start.consumer().isPresent() && epoch == UNREGISTERED) {
         return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONSUMER_FENCED,
             "consumer '" + name + "' of log '" + location.name() + "' was registered after the members started at 0"));
