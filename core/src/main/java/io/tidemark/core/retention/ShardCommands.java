@@ -85,6 +85,9 @@ record ShardCommands(RetentionData data) {
       throw new RefusedException(ErrorCode.CONSUMER_EXISTS, "consumer '" + name + "' exists with " + shards.size()
           + " shards; unregister it to change their number or filter");
     }
+    if (data.formatVersion >= FormatVersion.V4) {
+      shards.stream().filter(ConsumerRecord::isRegistered).forEach(shard -> requireOptions(shard, command));
+    }
     if (shardCount == 0) {
       return List.of(filter.matchesAll() ? command : createRegistration(command, name, filter));
     }
@@ -102,6 +105,17 @@ record ShardCommands(RetentionData data) {
       }
     }
     return commands;
+  }
+
+  /** A registered shard keeps its options, so the registration of the evicted ones would misstate the protection. */
+  private static void requireOptions(ConsumerRecord shard, ConsumerCommand.RegisterConsumer command) {
+    if (shard.evictable() != command.evictable()
+        || !shard.snapshotKind().equals(qualifyKind(shard.filter(), command.snapshotKind()))) {
+      throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "shard " + Names.quote(shard.name())
+          + " is registered with evictable=" + shard.evictable() + " and snapshot kind "
+          + Names.quote(shard.filter().unqualifySnapshotKind(shard.snapshotKind()))
+          + "; use those options, or unregister the consumer first");
+    }
   }
 
   private static Command createRegistration(ConsumerCommand.RegisterConsumer command, String name,

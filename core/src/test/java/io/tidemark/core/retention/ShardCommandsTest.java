@@ -200,6 +200,18 @@ class ShardCommandsTest {
         .containsExactly("indexer", ConsumerInfo.State.EVICTED);
   }
 
+  @Test
+  void registersAnEvictedShardOnlyWithTheOptionsOfTheOthers() {
+    log.applyLeaderCommand(log.state.createFormatCommand(FormatVersion.V4));
+    applyCommand(new ConsumerCommand.EvictConsumer("indexer:1", "test"));
+
+    assertFailure(ErrorCode.INVALID_ARGUMENT, applyCommand(
+        new ConsumerCommand.RegisterConsumer("indexer", 0, true, "index", "", Optional.empty(), RecordFilter.ALL, 2)));
+    assertFailure(ErrorCode.INVALID_ARGUMENT, applyCommand(
+        new ConsumerCommand.RegisterConsumer("indexer", 0, false, "other", "", Optional.empty(), RecordFilter.ALL, 2)));
+    assertThat(applyCommand(createRegistration("indexer", 0, 2))).isInstanceOf(ConsumerResponse.ConsumerResult.class);
+  }
+
   private static Command createRegistration(String name, long fromOffset, int shardCount) {
     return new ConsumerCommand.RegisterConsumer(name, fromOffset, false, "index", "", Optional.empty(),
         RecordFilter.ALL, shardCount);
