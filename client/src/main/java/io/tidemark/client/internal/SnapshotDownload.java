@@ -49,6 +49,8 @@ public final class SnapshotDownload {
   private final NodeRotation rotation;
   private final CompletableFuture<SnapshotInfo> result = new CompletableFuture<>();
   private final Set<Address> excludedReplicas = new HashSet<>();
+  /** Those whose rights may lack a recent grant. A denial counts once the others have had their turn. */
+  private final Set<Address> denyingReplicas = new HashSet<>();
   private final Map<Long, byte[]> earlyChunks = new HashMap<>();
   private final MessageDigest digest = Checksums.createSha256();
   /** The bytes below this position have been passed to {@code ioExecutor}. */
@@ -213,7 +215,8 @@ public final class SnapshotDownload {
       boolean hasTriedAll = failureCount >= location.replicas().size();
       if (failure.code() == ErrorCode.CORRUPT_DATA || failure.code() == ErrorCode.UNKNOWN_SNAPSHOT) {
         excludedReplicas.add(address);
-      } else if (!Failures.isTransient(failure)) {
+      } else if (Failures.isUnconfirmedDenial(failure) ? !denyingReplicas.add(address) && hasTriedAll
+          : !Failures.isTransient(failure)) {
         result.completeExceptionally(TidemarkException.of(failure));
         return;
       } else if (hasTriedAll && unknownSnapshot != null && unknownSnapshotCount > location.replicas().size() / 2) {

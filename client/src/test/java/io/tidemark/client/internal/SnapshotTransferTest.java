@@ -28,6 +28,9 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SnapshotTransferTest {
+  private static final Failure UNCONFIRMED_DENIAL =
+      Failure.of(ErrorCode.ACCESS_DENIED, "denied").withUnconfirmedVersion(5);
+
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final AsyncClient client = cluster.connectClient(ClientOptions.DEFAULTS);
   private final byte[] content = new byte[6 * SnapshotChunks.CHUNK_BYTES + 17];
@@ -141,6 +144,27 @@ class SnapshotTransferTest {
     assertThat(result).isCompletedExceptionally();
     assertThat(Failures.unwrapFailure(result.handle((unused, error) -> error).join()).code())
         .isEqualTo(ErrorCode.UNKNOWN_SNAPSHOT);
+  }
+
+  @Test
+  void downloadAsksAnotherReplicaAfterAnUnconfirmedDenial() {
+    CompletableFuture<SnapshotInfo> result = startDownload();
+
+    cluster.takeRequests(0).forEach(request -> request.answer(UNCONFIRMED_DENIAL));
+    serveChunks(nodeId -> false);
+
+    assertThat(result).isCompletedWithValue(snapshot);
+  }
+
+  @Test
+  void downloadReportsTheUnconfirmedDenialOfEveryReplica() {
+    CompletableFuture<SnapshotInfo> result = startDownload();
+
+    for (int round = 0; round < 40 && !result.isDone(); round++) {
+      cluster.takeRequests(50).forEach(request -> request.answer(UNCONFIRMED_DENIAL));
+    }
+
+    assertThat(getFailure(result).getCode()).isEqualTo(ErrorCode.ACCESS_DENIED);
   }
 
   @Test
