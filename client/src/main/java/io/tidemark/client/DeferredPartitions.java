@@ -21,9 +21,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens the partitions of a consumer so that one which has no majority or is full does not stop the others. If the
- * consumer follows its log, a background thread opens that one later. The first partition is never deferred, and is
- * opened before any other, so its epoch decides which of two instances is the successor.
+ * Opens the partitions of a read so that one which has no majority or is full does not stop the others. If the read
+ * follows its log, a background thread opens that one later. The first partition of a consumer is never deferred, and
+ * is opened before any other, so its epoch decides which of two instances is the successor.
  */
 final class DeferredPartitions {
   private static final Logger LOGGER = LoggerFactory.getLogger(PartitionedReader.class);
@@ -36,7 +36,8 @@ final class DeferredPartitions {
   private record OpenedPartition(Response.LogLocation location, ConsumerInfo consumer) {}
 
   private final BlockingClient client;
-  private final Map<Response.LogLocation, TidemarkException> failures = new ConcurrentHashMap<>();
+  /** The next attempt for each deferred partition. */
+  private final Map<Response.LogLocation, Runnable> retries = new ConcurrentHashMap<>();
   private final CompletableFuture<OpenedPartition> firstOpened = new CompletableFuture<>();
 
   DeferredPartitions(BlockingClient client) {
@@ -53,36 +54,42 @@ final class DeferredPartitions {
     }
   }
 
-  /** Calls {@code openPartition}, and keeps a failure that a later attempt may overcome. */
-  void openOrDefer(PartitionedReader reader, Response.LogLocation location, PartitionOpener openPartition) {
+  /** Opens a later partition of a consumer, or defers it. */
+  void openConsumer(PartitionedReader reader, Response.LogLocation location, PartitionOpener openPartition) {
     OpenedPartition first = client.await(firstOpened);
+    openOrDefer(reader, location, () -> openAsHolder(reader, location, first, openPartition));
+  }
+
+  /** Runs {@code openPartition}, and keeps a failure that a later attempt may overcome, unless nothing is open. */
+  void openOrDefer(PartitionedReader reader, Response.LogLocation location, Runnable openPartition) {
     try {
-      openAsHolder(reader, location, first, openPartition);
-      failures.remove(location);
+      openPartition.run();
+      retries.remove(location);
     } catch (TidemarkException e) {
-      if (!Failures.isTransient(e.getFailure()) && e.getCode() != ErrorCode.DISK_FULL) {
+      if (!Failures.isTransient(e.getFailure()) && e.getCode() != ErrorCode.DISK_FULL
+          || reader.listPartitions().isEmpty()) {
         throw e;
       }
-      failures.put(location, e);
+      if (retries.put(location, () -> openOrDefer(reader, location, openPartition)) == null) {
+        LOGGER.warn("A read continues without log {} after {}: {}", Names.quote(location.name()), e.getCode(),
+            e.getMessage());
+      }
       reader.deferPartition(Partitions.findIndex(location.name()).orElse(0), e);
     }
   }
 
-  /** With {@code follow}, starts retries until {@code reader} is closed. */
-  void startRetries(PartitionedReader reader, boolean follow, PartitionOpener openPartition) {
-    if (failures.isEmpty() || !follow) {
+  /** Retries the deferred partitions until {@code reader} is closed. */
+  void startRetries(PartitionedReader reader) {
+    if (retries.isEmpty()) {
       return;
     }
-    OpenedPartition opened = client.await(firstOpened);
-    failures.forEach((location, failure) -> LOGGER.warn("Consumer {} is waiting for log {} after {}: {}",
-        Names.quote(opened.consumer().name()), Names.quote(location.name()), failure.getCode(), failure.getMessage()));
     Thread thread = new Thread(() -> {
       try {
-        while (!failures.isEmpty() && !reader.isClosed()) {
+        while (!retries.isEmpty() && !reader.isClosed()) {
           Thread.sleep(RETRY_DELAY.toMillis());
-          List<Response.LogLocation> locations = List.copyOf(failures.keySet());
-          PartitionTasks.runAll(locations.size(), index -> {
-            openOrDefer(reader, locations.get(index), openPartition);
+          List<Runnable> attempts = List.copyOf(retries.values());
+          PartitionTasks.runAll(attempts.size(), index -> {
+            attempts.get(index).run();
             return index;
           });
         }

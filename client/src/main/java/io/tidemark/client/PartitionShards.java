@@ -42,6 +42,8 @@ final class PartitionShards {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   /** How long after its start the departing instance waits for an opening, which would fence the next holder. */
   private static final long OPENING_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** How long a checkpoint in a partition that is known to be unavailable delays the polls of the others. */
+  private static final long OUTAGE_TIMEOUT_MILLIS = 200;
 
   /**
    * What all partitions of an instance share.
@@ -50,7 +52,7 @@ final class PartitionShards {
    * @param epochCheckNanos the interval at which an idle partition asks whether it is still the holder
    */
   record Context(BlockingClient client, ReadOptions options, Optional<RecordFilter> firstFilter, ReadMemory memory,
-      long epochCheckNanos) {
+      long epochCheckNanos, boolean hasOtherPartitions) {
     int getShardCount() {
       return firstFilter.map(RecordFilter::shardCount).orElse(1);
     }
@@ -69,7 +71,7 @@ final class PartitionShards {
       nextOffset = consumer.checkpointOffset();
     }
 
-    private boolean hasProgress() {
+    boolean hasProgress() {
       return nextOffset > checkpoints.getCommittedOffset();
     }
   }
@@ -90,6 +92,8 @@ final class PartitionShards {
   private long retryNanos = System.nanoTime();
   private long epochCheckNanos = System.nanoTime();
   private int checkedIndex;
+  /** Whether the last checkpoint has failed in an outage. */
+  private volatile boolean isUnavailable;
   private volatile @Nullable ErrorCode reportedCode;
   /** The start of the missing range for which the shards were last opened again, or -1. */
   private long missingOffset = -1;
@@ -219,25 +223,39 @@ final class PartitionShards {
   }
 
   /**
-   * Checkpoints the shards that have progress, and completes with their number. It ignores a shard that is fenced. A
-   * full log accepts only the checkpoints that free space, and the next call repeats the others.
+   * Checkpoints the shards that have progress, and completes with their number. It ignores a shard that is fenced. It
+   * fails with the code DISK_FULL only if no checkpoint has another failure.
    */
-  CompletableFuture<Integer> checkpointAsync() {
+  CompletableFuture<Integer> checkpointAsync(boolean ignoresFullLog) {
     List<CompletableFuture<Response>> outcomes = shards.values().stream().filter(Shard::hasProgress).map(shard -> {
       shard.lastCheckpoint = shard.checkpoints.commitCheckpoint(shard.nextOffset, shard.leaderEpochId);
-      return shard.lastCheckpoint
-          .<Response>handle((unused, error) -> error == null ? Response.DONE : Failures.unwrapFailure(error));
+      boolean wasUnavailable = isUnavailable;
+      CompletableFuture<Response> outcome = shard.lastCheckpoint.handle((unused, error) -> {
+        Response response = error == null ? Response.DONE : Failures.unwrapFailure(error);
+        isUnavailable = response instanceof Failure failure && Failures.isTransient(failure);
+        return response;
+      });
+      return wasUnavailable && context.hasOtherPartitions()
+          ? outcome.copy().completeOnTimeout(Failure.of(ErrorCode.OUTCOME_UNKNOWN, "log " + Names.quote(location.name())
+              + " has accepted no checkpoint since its outage; poll on, and repeat it"), OUTAGE_TIMEOUT_MILLIS,
+              TimeUnit.MILLISECONDS)
+          : outcome;
     }).toList();
     return combineFutures(outcomes).thenApply(ignored -> {
-      List<Response> responses = outcomes.stream().map(CompletableFuture::join).toList();
-      for (Response response : responses) {
+      Failure refusal = null;
+      for (CompletableFuture<Response> outcome : outcomes) {
+        Response response = outcome.join();
         if (response instanceof Failure failure && failure.code() == ErrorCode.DISK_FULL) {
           requireTransient(failure);
+          refusal = failure;
         } else if (response instanceof Failure failure && failure.code() != ErrorCode.CONSUMER_FENCED) {
           throw TidemarkException.of(failure);
         }
       }
-      return responses.size();
+      if (refusal != null && !ignoresFullLog) {
+        throw TidemarkException.of(refusal);
+      }
+      return outcomes.size();
     });
   }
 

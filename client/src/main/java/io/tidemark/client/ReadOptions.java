@@ -145,6 +145,10 @@ public final class ReadOptions {
     return consumerName;
   }
 
+  boolean startsAtEnd() {
+    return fromOffset == LogRequest.FROM_END;
+  }
+
   SubscriptionSpec createSpec(BlockingClient client, Response.LogLocation location, long startOffset) {
     SubscriptionSpec spec = new SubscriptionSpec(startOffset, follow, local, nodeId, consumerName, client.timeout)
         .withProxy(Optional.ofNullable(proxy)).withFilter(filter);

@@ -4,6 +4,7 @@ import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.ShardMembership;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,6 +27,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +54,8 @@ public final class ShardedConsumer implements AutoCloseable {
   private final int shardsPerPartition;
   private final ShardMembership membership;
   /** By partition, the suspended positions in those that have not answered. They are suspended again, unread. */
-  private final Map<Integer, List<SuspendedInstance.ShardPosition>> deferredPositions = new TreeMap<>();
+  private final NavigableMap<Integer, List<SuspendedInstance.ShardPosition>> deferredPositions = new TreeMap<>();
+  private List<Integer> uncommittedShards = List.of();
   private ShardMembership.Assignment assignment = new ShardMembership.Assignment(0, List.of());
   private Map<Integer, Set<Integer>> assignedByPartition = Map.of();
   private long updateNanos;
@@ -76,7 +80,7 @@ public final class ShardedConsumer implements AutoCloseable {
     }
     var context = new PartitionShards.Context(client, options, firstShard.map(ConsumerInfo::filter),
         PartitionedReader.createMemory(client, locations.size(), memory),
-        MIN_EPOCH_CHECK_NANOS + locations.size() * EPOCH_CHECK_NANOS_PER_PARTITION);
+        MIN_EPOCH_CHECK_NANOS + locations.size() * EPOCH_CHECK_NANOS_PER_PARTITION, locations.size() > 1);
     shardsPerPartition = context.getShardCount();
     ReadyPartitions ready = readyPartitions;
     partitions = IntStream.range(0, locations.size())
@@ -155,8 +159,9 @@ public final class ShardedConsumer implements AutoCloseable {
 
   /**
    * Checkpoints all polled records, and those that the filter has skipped. It ignores a shard that another instance
-   * has taken over, which repeats those records. In a full partition it may move only the shards that hold the floor,
-   * and leaves the others to a later call.
+   * has taken over, which repeats those records. A full partition accepts only the checkpoints that free space. The
+   * call then commits those, and fails with the code DISK_FULL; poll on, and the next call repeats the others. The same
+   * holds for a partition without a majority, for which only the first call waits.
    */
   public void checkpoint() {
     client.await(checkpointAsync());
@@ -164,9 +169,22 @@ public final class ShardedConsumer implements AutoCloseable {
 
   /** Like {@link #checkpoint}, without waiting. The result is the number of shards that had progress. */
   public CompletableFuture<Integer> checkpointAsync() {
-    List<CompletableFuture<Integer>> commits = partitions.stream().filter(held -> !closed && !held.shards.isEmpty())
-        .map(PartitionShards::checkpointAsync).toList();
-    return ConcurrentCalls.combineResults(commits).thenApply(counts -> counts.stream().reduce(0, Integer::sum));
+    return commitCheckpoints(false).thenApply(count -> {
+      if (!deferredPositions.isEmpty()) {
+        throw TidemarkException.of(ErrorCode.NO_QUORUM, "log "
+            + Names.quote(partitions.get(deferredPositions.firstKey()).location.name())
+            + " did not answer when the instance was resumed, so its shards have no checkpoint; resume it again");
+      }
+      return count;
+    });
+  }
+
+  /**
+   * Returns the shards whose polled records a resumption could not checkpoint, because their partition is full or did
+   * not answer. Their positions stay in the state of {@link #suspend}.
+   */
+  public List<Integer> listUncommittedShards() {
+    return uncommittedShards;
   }
 
   /**
@@ -197,7 +215,7 @@ public final class ShardedConsumer implements AutoCloseable {
     IntStream.range(0, partitions.size()).forEach(
         index -> partitions.get(index).history.findPosition().ifPresent(position -> histories.put(index, position)));
     return new SuspendedInstance(partitions.get(0).location.logId(), member.instanceId(), member.sequence(), positions,
-        histories, nextPartition).format();
+        histories, nextPartition, member.reservations(), System.currentTimeMillis() - member.leaseAgeMillis()).format();
   }
 
   /** Waits for the requested checkpoints, and hands the shards to the other instances. */
@@ -214,6 +232,12 @@ public final class ShardedConsumer implements AutoCloseable {
       departure = membership.leave();
     }
     client.await(departure);
+  }
+
+  private CompletableFuture<Integer> commitCheckpoints(boolean ignoresFullLog) {
+    List<CompletableFuture<Integer>> commits = partitions.stream().filter(held -> !closed && !held.shards.isEmpty())
+        .map(held -> held.checkpointAsync(ignoresFullLog)).toList();
+    return ConcurrentCalls.combineResults(commits).thenApply(counts -> counts.stream().reduce(0, Integer::sum));
   }
 
   private void stopReading() {
@@ -236,9 +260,12 @@ public final class ShardedConsumer implements AutoCloseable {
     List<PartitionShards> changed = isSameLog ? resumeShards(instance.shards()) : partitions;
     changed.forEach(held -> held.history.startVerification());
     changed.forEach(held -> held.history.awaitVerification());
-    checkpoint();
-    client
-        .await(membership.resume(new ShardMembership.Member(instance.instanceId(), instance.sequence()), listShards()));
+    // A failure would keep the instance from the records of the full partition whose floor it holds.
+    client.await(commitCheckpoints(true));
+    uncommittedShards = Stream.concat(listShards().stream().filter(index -> getShard(index).hasProgress()),
+        deferredPositions.values().stream().flatMap(List::stream).map(SuspendedInstance.ShardPosition::index)).sorted()
+        .toList();
+    client.await(membership.resume(instance.getMember(System.currentTimeMillis()), listShards()));
   }
 
   /** Returns the partitions of the shards that could not be resumed. */

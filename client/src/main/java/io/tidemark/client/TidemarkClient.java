@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntFunction;
 import java.util.random.RandomGenerator;
@@ -137,7 +138,10 @@ public final class TidemarkClient implements AutoCloseable {
     return createPartitionedSession(logName, Names.requireValidName("session name", sessionName));
   }
 
-  /** Opens a reader of all partitions of a log. An unpartitioned log counts as one partition. */
+  /**
+   * Opens a reader of all partitions of a log. An unpartitioned log counts as one partition. Unless it starts at the
+   * end, it treats one without a majority as {@link #openPartitionedConsumer} does.
+   */
   public PartitionedReader openPartitionedReader(String logName, ReadOptions options) {
     return openPartitionedReader(logName, partition -> options);
   }
@@ -150,12 +154,25 @@ public final class TidemarkClient implements AutoCloseable {
   /** Like {@link #openPartitionedReader(String, IntFunction)}, within {@code memory} if that is not null. */
   public PartitionedReader openPartitionedReader(String logName, IntFunction<ReadOptions> getOptions,
       @Nullable ReadMemory memory) {
-    return PartitionedReader.open(client, logName, (reader, location) -> {
+    var deferred = new DeferredPartitions(client);
+    var isFollowing = new AtomicBoolean();
+    PartitionedReader opened = PartitionedReader.open(client, logName, (reader, location) -> {
       int partition = Partitions.findIndex(location.name()).orElse(0);
-      reader.addReader(partition,
-          addReader(
-              getOptions.apply(partition).openReader(client, location, reader.selectMemory(memory), readers::remove)));
+      ReadOptions options = getOptions.apply(partition);
+      isFollowing.compareAndSet(false, options.isFollowing());
+      Runnable openPartition = () -> reader.addReader(partition,
+          addReader(options.openReader(client, location, reader.selectMemory(memory), readers::remove)));
+      if (options.startsAtEnd()) {
+        // A later opening would skip the records that were appended before it.
+        openPartition.run();
+      } else {
+        deferred.openOrDefer(reader, location, openPartition);
+      }
     });
+    if (isFollowing.get()) {
+      deferred.startRetries(opened);
+    }
+    return opened;
   }
 
   /**
@@ -169,12 +186,13 @@ public final class TidemarkClient implements AutoCloseable {
       if (Partitions.findIndex(location.name()).orElse(0) == 0 || Partitions.findIndex(logName).isPresent()) {
         deferred.openFirst(location, () -> openPartition(reader, location, options, Optional.empty()));
       } else {
-        deferred.openOrDefer(reader, location,
+        deferred.openConsumer(reader, location,
             (found, precondition) -> openPartition(reader, found, options, precondition));
       }
     });
-    deferred.startRetries(opened, options.isFollowing(),
-        (partition, precondition) -> openPartition(opened, partition, options, precondition));
+    if (options.isFollowing()) {
+      deferred.startRetries(opened);
+    }
     return opened;
   }
 

@@ -219,7 +219,13 @@ final class ConsumerVariant implements AutoCloseable {
       try (ShardedConsumer consumer = client.joinConsumer(logName, readOptions)) {
         while (true) {
           consumer.poll(Duration.ofHours(1)).forEach(record -> recordDelivery(consumer.getPartition(), record));
-          consumer.checkpoint();
+          try {
+            consumer.checkpoint();
+          } catch (TidemarkException e) {
+            if (e.getCode() != ErrorCode.DISK_FULL) {
+              throw e;
+            }
+          }
         }
       }
     } else {

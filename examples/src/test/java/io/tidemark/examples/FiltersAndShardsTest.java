@@ -13,6 +13,7 @@ import io.tidemark.client.LogRecord;
 import io.tidemark.client.NewRecord;
 import io.tidemark.client.Projection;
 import io.tidemark.client.ProjectionOptions;
+import io.tidemark.client.ProjectionRunner;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.ShardedConsumer;
@@ -23,12 +24,17 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.protocol.record.Compression;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,10 +65,12 @@ class FiltersAndShardsTest {
   private final TidemarkClient client;
   private final TidemarkAdmin admin;
   private final String logName;
+  private final String httpUrl;
 
   FiltersAndShardsTest(TestCluster cluster) {
     client = cluster.client;
     admin = cluster.admin;
+    httpUrl = cluster.httpUrl;
     logName = cluster.createLog();
   }
 
@@ -123,6 +131,7 @@ class FiltersAndShardsTest {
     admin.registerConsumer(logName, ConsumerRegistration.fromFloor("audit"));
     appendLargeRecords(100);
     admin.registerConsumer(logName, ConsumerRegistration.fromEnd("indexer").withShardCount(1));
+    String state;
     try (ShardedConsumer consumer = client.joinConsumer(logName, "indexer")) {
       assertThatThrownBy(() -> appendLargeRecords(500)).hasMessageContaining("refuses appends");
       assertThat(consumer.poll(TestCluster.TIMEOUT)).isNotEmpty();
@@ -130,15 +139,90 @@ class FiltersAndShardsTest {
           ConsumerRegistration.fromEnd("filler-" + index).withOwner("x".repeat(2000)))))
           .hasMessageContaining("accepts only commands that can free space");
 
-      consumer.checkpoint();
+      assertThatThrownBy(consumer::checkpoint).hasMessageContaining("accepts only commands that can free space");
 
       assertThat(getCheckpointOffset("indexer:0")).isEqualTo(100);
-      admin.unregisterConsumer(logName, "audit");
-      TestCluster.waitUntil("the checkpoint is repeated", () -> {
-        consumer.checkpoint();
-        return getCheckpointOffset("indexer:0") > 100;
-      });
+      state = consumer.suspend(Long.MAX_VALUE);
     }
+    HttpResponse<String> refusal = postJoin("{\"instance\":\"" + state + "\",\"leave\":true}");
+    assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(507);
+    assertThat(postJoin("{\"instance\":\"" + state + "\",\"limit\":1}").body())
+        .contains("\"uncommitted_shards\":[0]");
+    try (ShardedConsumer consumer = client.joinConsumer(logName, ReadOptions.fromCheckpoint("indexer"), state, null)) {
+      admin.unregisterConsumer(logName, "audit");
+      TestCluster.waitUntil("the checkpoint is repeated",
+          () -> consumer.checkpointAsync().handle((count, error) -> error == null).join());
+      assertThat(getCheckpointOffset("indexer:0")).isGreaterThan(100);
+    }
+  }
+
+  private HttpResponse<String> postJoin(String body) throws IOException, InterruptedException {
+    try (HttpClient http = HttpClient.newHttpClient()) {
+      return http.send(HttpRequest.newBuilder(URI.create(httpUrl + "/logs/" + logName + "/consumers/indexer/join"))
+          .header("Content-Type", "application/json").POST(HttpRequest.BodyPublishers.ofString(body)).build(),
+          HttpResponse.BodyHandlers.ofString());
+    }
+  }
+
+  @Test
+  void resumedInstanceGetsAnOpenedShardWhileEachLeaderLastsLessThanALease() throws Exception {
+    admin.registerConsumer(logName, ConsumerRegistration.fromFloor("indexer").withShardCount(1));
+    client.openConsumer(logName, "indexer:0").close();
+    String state = "";
+    boolean hasShard = false;
+    for (int requestCount = 0; !hasShard; requestCount++) {
+      assertThat(requestCount).isLessThan(40);
+      if (requestCount % 3 == 0) {
+        int leaderId = admin.getLogStatus(logName).leaderId();
+        admin.transferLeadership(logName, leaderId % 3 + 1);
+      }
+      ShardedConsumer consumer = client.joinConsumer(logName, ReadOptions.fromCheckpoint("indexer"), state, null);
+      consumer.poll(Duration.ofSeconds(1));
+      hasShard = !consumer.listShards().isEmpty();
+      state = consumer.suspend(Long.MAX_VALUE);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
+  void evictedProjectionPublishesItsOnlyState(int shardCount, boolean stopsAtOnce) throws Exception {
+    admin.updateSettings(logName, Map.of("snapshot-policy", "position"));
+    admin.registerConsumer(logName, ConsumerRegistration.fromFloor("counter").withShardCount(shardCount));
+    appendLargeRecords(1);
+    var options =
+        ProjectionOptions.of(logName, "counter", "counts").withEvictable(true).withSnapshotInterval(Duration.ofDays(1));
+    var applying = new CompletableFuture<Boolean>();
+    var cut = new CompletableFuture<Boolean>();
+    Projection projection = new OffsetSum() {
+      @Override
+      public void applyRecord(LogRecord record) {
+        applying.complete(true);
+        cut.join();
+      }
+    };
+    var plain = new ProjectionRunner(client, options, projection);
+    var sharded = new ShardedProjectionRunner(client, options, shard -> projection);
+    Runnable stop = shardCount == 0 ? plain::stop : sharded::stop;
+    CompletableFuture<Void> run =
+        CompletableFuture.runAsync(shardCount == 0 ? plain::run : sharded::run, task -> new Thread(task).start());
+    try {
+      TestCluster.waitUntil("the record", applying::isDone);
+      admin.evictConsumer(logName, "counter", "test");
+      assertThat(admin.trimLog(logName).floorOffset()).isOne();
+      if (stopsAtOnce) {
+        stop.run();
+      }
+      cut.complete(true);
+
+      TestCluster.waitUntil("the snapshot",
+          () -> run.isDone() || !client.getSnapshots().listSnapshots(logName).isEmpty());
+
+      assertThat(client.getSnapshots().listSnapshots(logName)).extracting(SnapshotInfo::offset).containsExactly(1L);
+    } finally {
+      cut.complete(true);
+      stop.run();
+    }
+    run.join();
   }
 
   private void appendLargeRecords(int recordCount) {
@@ -274,7 +358,7 @@ class FiltersAndShardsTest {
     }
   }
 
-  private static final class OffsetSum implements Projection {
+  private static class OffsetSum implements Projection {
     long value;
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -36,8 +37,9 @@ public final class ShardMembership {
    */
   public record Assignment(long leaseId, List<Integer> shards) {}
 
-  /** An instance, and the sequence of its next renewal. */
-  public record Member(long instanceId, long sequence) {}
+  /** An instance, the sequence of its next renewal, and the time since its last one. */
+  public record Member(long instanceId, long sequence, Optional<ShardReservations.Image> reservations,
+      long leaseAgeMillis) {}
 
   private final AsyncClient client;
   private final Response.LogLocation location;
@@ -76,6 +78,8 @@ public final class ShardMembership {
     sequence = member.sequence();
     heldShards.addAll(shards);
     leaseStartNanos = client.getEventLoop().getNanoTime();
+    member.reservations()
+        .ifPresent(image -> reservations.restoreImage(image, shardCount, member.leaseAgeMillis(), leaseStartNanos));
     client.getEventLoop().schedule(Limits.SHARD_LEASE.toNanos(), () -> firstAssignment.completeExceptionally(
         TidemarkException.of(ErrorCode.NO_QUORUM, "no leader has renewed the instance's lease; repeat the request")));
     join();
@@ -89,7 +93,9 @@ public final class ShardMembership {
   /** Stops the renewals without releasing any shard. */
   public synchronized Member suspend() {
     isSuspended = true;
-    return new Member(instanceId, sequence);
+    long nowNanos = client.getEventLoop().getNanoTime();
+    return new Member(instanceId, sequence, reservations.createImage(nowNanos),
+        TimeUnit.NANOSECONDS.toMillis(nowNanos - leaseStartNanos));
   }
 
   /** Returns the shards to read. Each counts as held until {@link #releaseShardsExcept} omits it. */

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -81,6 +82,8 @@ class UnavailablePartitionIT {
 
     ShardedConsumer resumed = client.joinConsumer("orders", resumedOptions, state, null);
     assertThat(resumed.listShards()).containsExactly(0);
+    assertThat(resumed.listUncommittedShards()).containsExactly(1);
+    assertThatThrownBy(resumed::checkpoint).hasMessageContaining("'orders:1' did not answer");
     String deferredState = resumed.suspend(Long.MAX_VALUE);
 
     try (ShardedConsumer consumer = client.joinConsumer("orders", "indexer");
@@ -126,6 +129,38 @@ class UnavailablePartitionIT {
         .isInstanceOf(TidemarkException.class);
   }
 
+  @Test
+  void readOfAllPartitionsOpensWithoutPartitionZeroUnlessItStartsAtTheEnd() throws IOException {
+    pauseNodes(FIRST_MAJORITY);
+
+    try (PartitionedReader reader = repeatOpening(
+        () -> shortTimeoutClient.openPartitionedReader("orders", ReadOptions.fromFloor().follow(true)))) {
+      assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(1);
+      assertThatThrownBy(() -> shortTimeoutClient.openPartitionedReader("orders", ReadOptions.fromEnd().follow(true)))
+          .isInstanceOf(TidemarkException.class);
+      resumeNodes();
+      assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(0);
+    }
+  }
+
+  @Test
+  void checkpointWaitsOnlyOnceForAPartitionWithoutAMajority() throws IOException {
+    admin.registerConsumer("orders", ConsumerRegistration.fromFloor("running"));
+    try (ShardedConsumer consumer = shortTimeoutClient.joinConsumer("orders", "running")) {
+      assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
+      assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
+      pauseNodes(SECOND_MAJORITY);
+
+      assertThatThrownBy(consumer::checkpoint).isInstanceOf(TidemarkException.class);
+      assertThatThrownBy(consumer::checkpoint).hasMessageContaining("has accepted no checkpoint since its outage");
+
+      resumeNodes();
+      waitUntil(() -> consumer.checkpointAsync().handle((count, error) -> error == null).join());
+    }
+    assertThat(List.of("orders:0", "orders:1")).allMatch(name -> admin.listConsumers(name).stream()
+        .anyMatch(consumer -> consumer.name().equals("running") && consumer.checkpointOffset() == 1));
+  }
+
   private static String suspendAfterAllRecords(ReadOptions options) {
     ShardedConsumer consumer = client.joinConsumer("orders", options);
     assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
@@ -133,11 +168,16 @@ class UnavailablePartitionIT {
     return consumer.suspend(Long.MAX_VALUE);
   }
 
-  /** Repeats the opening while partition 0 misses the short timeout. */
   private static PartitionedReader openConsumer(String name) {
+    return repeatOpening(
+        () -> shortTimeoutClient.openPartitionedConsumer("orders", ReadOptions.fromCheckpoint(name).follow(true)));
+  }
+
+  /** Repeats the opening while the available partition misses the short timeout. */
+  private static PartitionedReader repeatOpening(Supplier<PartitionedReader> open) {
     for (long startNanos = System.nanoTime();;) {
       try {
-        return shortTimeoutClient.openPartitionedConsumer("orders", ReadOptions.fromCheckpoint(name).follow(true));
+        return open.get();
       } catch (TidemarkException e) {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as(e.getMessage()).isLessThan(TestCluster.TIMEOUT);
       }

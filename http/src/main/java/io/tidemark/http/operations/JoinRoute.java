@@ -62,7 +62,8 @@ public final class JoinRoute {
         ReadOptions.fromCheckpoint(arguments.requireName("name")), arguments.findText("instance").orElse(""),
         recordMemory.createReadMemory(call.getExchange()))) {
       if (isLeaving) {
-        writeState(call.startLines(), "", List.of());
+        consumer.checkpoint();
+        writeState(call.startLines(), "", List.of(), List.of());
         return;
       }
       RecordBatch batch = consumer.poll(POLL_TIMEOUT);
@@ -71,14 +72,17 @@ public final class JoinRoute {
           : lines.writeRecords(isPartitioned ? OptionalInt.of(consumer.getPartition()) : OptionalInt.empty(), batch,
               consumer.getPositionToken());
       List<Integer> shards = consumer.listShards();
-      writeState(response, consumer.suspend(endOffset), shards);
+      writeState(response, consumer.suspend(endOffset), shards, consumer.listUncommittedShards());
     }
   }
 
-  private static void writeState(JsonResponse lines, String instance, List<Integer> shards) {
+  private static void writeState(JsonResponse lines, String instance, List<Integer> shards,
+      List<Integer> uncommittedShards) {
     lines.writeLine(generator -> {
       generator.writeStartObject().writeStringProperty("instance", instance).writeArrayPropertyStart("shards");
       shards.forEach(generator::writeNumber);
+      generator.writeEndArray().writeArrayPropertyStart("uncommitted_shards");
+      uncommittedShards.forEach(generator::writeNumber);
       generator.writeEndArray().writeEndObject();
     });
   }
