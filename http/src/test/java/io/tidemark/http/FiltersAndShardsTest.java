@@ -80,6 +80,18 @@ class FiltersAndShardsTest {
   }
 
   @Test
+  void filtersByAKeyOfUnescapedUtf8() throws IOException {
+    api.send("POST", logPath + "/records", "{'key':'Müller','value':'match'}").assertSuccess();
+
+    try (var socket = new Socket(InetAddress.getLoopbackAddress(), NODE.getNode().getHttpAddress().port())) {
+      socket.getOutputStream().write(("GET /api/v1/" + logPath + "/records?key=Müller HTTP/1.1\r\nHost: "
+          + NODE.getNode().getHttpAddress() + "\r\nConnection: close\r\n\r\n").getBytes(StandardCharsets.UTF_8));
+
+      assertThat(socket.getInputStream().readAllBytes()).asString(StandardCharsets.UTF_8).contains("\"match\"");
+    }
+  }
+
+  @Test
   void acceptsTheNamesOfAShardedConsumerAndOfItsShards() {
     appendRecords();
     api.send("POST", logPath + "/consumers", "{'name':'indexer','from':0,'shards':2}").assertSuccess();

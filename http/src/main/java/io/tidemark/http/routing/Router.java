@@ -12,6 +12,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.model.Identity;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -45,7 +46,9 @@ public final class Router {
             "the request is not valid HTTP/1.1: " + request.decoderResult().cause().getMessage());
       }
       originGuard.checkRequest(exchange);
-      var uri = new QueryStringDecoder(request.uri());
+      // Netty decodes the request line as Latin-1, and curl sends UTF-8 without escapes.
+      var uri = new QueryStringDecoder(
+          new String(request.uri().getBytes(StandardCharsets.ISO_8859_1), StandardCharsets.UTF_8));
       List<String> segments = Arrays.stream(uri.rawPath().split("/", -1)).map(QueryStringDecoder::decodeComponent)
           .toList();
       Route route = selectRoute(exchange, segments);
