@@ -5,8 +5,9 @@ periodic snapshot discarded that state, and no snapshot covered the deleted reco
 
 **Cause.** Only the interval or the end of the log caused a snapshot.
 
-**Fix.** A projection that finds the floor above what it could restore publishes a snapshot at once, and every 5 s until that succeeds. Before a stop or a handover it asks for the floor, since it may not have noticed its eviction.
+**Fix.** A projection that finds the floor above what it could restore publishes a snapshot. It asks for the floor before a stop or a handover, since one that is current does not notice its eviction before its next snapshot.
+A crash before that snapshot still loses the state, as an eviction permits.
 
 **Cost.** One query for each stop or handover, which an outage delays by up to 10 s.
 
-**Test.** `FiltersAndShardsTest.evictedProjectionPublishesItsOnlyState`.
+**Test.** `FiltersAndShardsTest.evictedProjectionPublishesItsOnlyStateWhenItStops`.

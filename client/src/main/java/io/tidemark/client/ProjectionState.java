@@ -30,7 +30,6 @@ final class ProjectionState {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProjectionRunner.class);
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(1);
-  private static final Duration SNAPSHOT_RETRY_DELAY = Duration.ofSeconds(5);
   private static final Duration FLOOR_TIMEOUT = Duration.ofSeconds(5);
   private static final Set<ErrorCode> RETRIED_CODES = Set.of(ErrorCode.NO_QUORUM, ErrorCode.UNREACHABLE,
       ErrorCode.OVERLOADED, ErrorCode.OUTCOME_UNKNOWN, ErrorCode.UNKNOWN_SNAPSHOT);
@@ -49,8 +48,6 @@ final class ProjectionState {
   /** The offset of the newest snapshot that a restart could restore, or 0. */
   private long snapshotOffset;
   private long firstOffset;
-  /** The highest floor that was seen since the consumer was opened. */
-  private long floorOffset;
   private long snapshotNanos = System.nanoTime();
   private OptionalLong logId = OptionalLong.empty();
   /** Whether a call that changes the projection is in progress or has thrown, so that its state is unknown. */
@@ -122,7 +119,7 @@ final class ProjectionState {
     firstOffset = location.firstOffset();
     long recoverableOffset = location.resolveOffset(getRecoverableOffset());
     // After an eviction the state in memory may be all that is left; the next snapshot makes it recoverable again.
-    floorOffset = admin.getOffsets(options.logName()).floorOffset();
+    long floorOffset = admin.getOffsets(options.logName()).floorOffset();
     long checkpointOffset = recoverableOffset >= floorOffset ? recoverableOffset : Math.max(nextOffset, snapshotOffset);
     ConsumerInfo consumer = registration.openConsumerAt(checkpointOffset);
     // The previous instance ran until the takeover, which an outage may have delayed.
@@ -181,8 +178,7 @@ final class ProjectionState {
       history.setHistory(reader.getHistory());
       nextOffset = batch.nextOffset();
     }
-    boolean isSnapshotDue = hasElapsed(snapshotNanos, options.snapshotInterval())
-        || isOnlyState() && hasElapsed(snapshotNanos, SNAPSHOT_RETRY_DELAY);
+    boolean isSnapshotDue = hasElapsed(snapshotNanos, options.snapshotInterval());
     if (isSnapshotDue) {
       publishPeriodicSnapshot();
     }
@@ -200,7 +196,14 @@ final class ProjectionState {
       // The next run cannot verify the stored state, so it needs a snapshot that covers it.
       publishPeriodicSnapshot();
     }
-    moveCheckpoint(reader);
+    try {
+      moveCheckpoint(reader);
+    } catch (ConsumerEvictedException e) {
+      // The next holder registers an evictable consumer again, but a run to the end must leave it registered.
+      if (!options.evictable() || reader.isAtEnd()) {
+        throw e;
+      }
+    }
   }
 
   /** Returns the log's floor, or 0 if it is unavailable, so that an outage hardly delays a stop or a handover. */
@@ -212,16 +215,11 @@ final class ProjectionState {
     return response instanceof Response.Offsets offsets ? offsets.floorOffset() : 0;
   }
 
-  /** Publishes a snapshot if nothing else can restore the state, as after an eviction and a cut to {@code offset}. */
-  void saveOnlyState(long offset) {
-    floorOffset = Math.max(floorOffset, offset);
-    if (isOnlyState()) {
+  /** Publishes a snapshot if nothing else can restore the state, as after an eviction and a cut. */
+  void saveOnlyState(long floorOffset) {
+    if (!applying && Math.max(firstOffset, getRecoverableOffset()) < floorOffset && nextOffset >= floorOffset) {
       publishPeriodicSnapshot();
     }
-  }
-
-  private boolean isOnlyState() {
-    return !applying && Math.max(firstOffset, getRecoverableOffset()) < floorOffset && nextOffset >= floorOffset;
   }
 
   /** Adopts the offset of storage that another instance may have advanced. Returns whether it did. */

@@ -184,8 +184,8 @@ class FiltersAndShardsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, false", "0, true", "1, false", "1, true"})
-  void evictedProjectionPublishesItsOnlyState(int shardCount, boolean stopsAtOnce) throws Exception {
+  @CsvSource({"0", "1"})
+  void evictedProjectionPublishesItsOnlyStateWhenItStops(int shardCount) throws Exception {
     admin.updateSettings(logName, Map.of("snapshot-policy", "position"));
     admin.registerConsumer(logName, ConsumerRegistration.fromFloor("counter").withShardCount(shardCount));
     appendLargeRecords(1);
@@ -209,20 +209,18 @@ class FiltersAndShardsTest {
       TestCluster.waitUntil("the record", applying::isDone);
       admin.evictConsumer(logName, "counter", "test");
       assertThat(admin.trimLog(logName).floorOffset()).isOne();
-      if (stopsAtOnce) {
-        stop.run();
-      }
-      cut.complete(true);
-
-      TestCluster.waitUntil("the snapshot",
-          () -> run.isDone() || !client.getSnapshots().listSnapshots(logName).isEmpty());
-
-      assertThat(client.getSnapshots().listSnapshots(logName)).extracting(SnapshotInfo::offset).containsExactly(1L);
     } finally {
-      cut.complete(true);
       stop.run();
+      cut.complete(true);
     }
     run.join();
+
+    assertThat(listStoredOffsets()).containsExactly(1L);
+  }
+
+  private List<Long> listStoredOffsets() {
+    return client.getSnapshots().listSnapshots(logName).stream()
+        .filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED).map(SnapshotInfo::offset).toList();
   }
 
   private void appendLargeRecords(int recordCount) {
