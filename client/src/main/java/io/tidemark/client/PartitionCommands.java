@@ -117,13 +117,13 @@ final class PartitionCommands {
     if (others.isEmpty()) {
       return client.commitCommand(first, registration, ConsumerResponse.ConsumerResult.class).consumer();
     }
-    validateRegistration(registration);
+    boolean isMissing = validateRegistration(registration);
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     boolean isDeclared = false;
     try {
       registerEvicted(registration, changed);
       commitEach(List.of(first), registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
-      if (changed.isEmpty() && registration.shardCount() == 0) {
+      if (isMissing && changed.isEmpty() && registration.shardCount() == 0) {
         // An earlier registration may have been for partition 0 alone.
         client.commitCommand(first, new ConsumerCommand.DeclareConsumer(name), Response.Done.class);
         isDeclared = true;
@@ -186,22 +186,25 @@ final class PartitionCommands {
             changed)));
   }
 
-  /**
-   * Finds the usual causes of a refusal before any partition is changed. Returns the consumer if the partition has it
-   * already.
-   */
+  /** Finds the usual causes of a refusal before any partition is changed. Returns the consumer, even if evicted. */
   private CompletableFuture<Optional<ConsumerInfo>> checkPartition(Response.LogLocation partition,
       ConsumerCommand.RegisterConsumer registration) {
     return client.async.queryLog(partition, new Query.FindStart(registration.name()), client.timeout)
-        .thenApply(response -> Failures.castResponse(response, ConsumerResponse.StartPoint.class).consumer()
-            .filter(consumer -> consumer.state() == ConsumerInfo.State.REGISTERED))
-        .thenCompose(consumer -> consumer.isPresent() || registration.fromOffset() < 0 || partition.equals(first)
+        .thenApply(response -> Failures.castResponse(response, ConsumerResponse.StartPoint.class).consumer())
+        .thenCompose(consumer -> isRegistered(consumer) || registration.fromOffset() < 0 || partition.equals(first)
             ? CompletableFuture.completedFuture(consumer)
             : requireOffset(partition, registration.fromOffset()).thenApply(unused -> consumer));
   }
 
-  /** Refuses to complete a registration with other options, since the result would misstate the protection. */
-  private void validateRegistration(ConsumerCommand.RegisterConsumer registration) {
+  private static boolean isRegistered(Optional<ConsumerInfo> consumer) {
+    return consumer.filter(found -> found.state() == ConsumerInfo.State.REGISTERED).isPresent();
+  }
+
+  /**
+   * Refuses to complete a registration with other options, since the result would misstate the protection. Returns
+   * whether any partition lacks the consumer or has evicted it.
+   */
+  private boolean validateRegistration(ConsumerCommand.RegisterConsumer registration) {
     if ((long) registration.shardCount() * partitions.size() > ShardNames.MAX_JOINED_COUNT) {
       throw TidemarkException.of(ErrorCode.LIMIT_EXCEEDED, "shardCount=" + registration.shardCount() + " in each of "
           + partitions.size() + " partitions exceeds the " + ShardNames.MAX_JOINED_COUNT
@@ -210,8 +213,8 @@ final class PartitionCommands {
     }
     List<Optional<ConsumerInfo>> consumers =
         client.await(ConcurrentCalls.callEach(partitions, partition -> checkPartition(partition, registration)));
-    if (consumers.stream().allMatch(Optional::isPresent)) {
-      return;
+    if (consumers.stream().allMatch(PartitionCommands::isRegistered)) {
+      return false;
     }
     int shardCount = registration.shardCount();
     RecordFilter filter = shardCount == 0 ? registration.filter()
@@ -221,15 +224,24 @@ final class PartitionCommands {
         shardCount == 0 ? filter.qualifySnapshotKind(registration.snapshotKind()) : registration.snapshotKind();
     for (int index = 0; index < partitions.size(); index++) {
       ConsumerInfo consumer = consumers.get(index).orElse(null);
-      if (consumer != null && (consumer.evictable() != registration.evictable()
-          || !consumer.snapshotKind().equals(kind) || !consumer.filter().equals(filter))) {
-        throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(consumer.name())
-            + " is registered on partition " + Names.quote(partitions.get(index).name()) + " with evictable="
-            + consumer.evictable() + " and snapshot kind " + Names.quote(consumer.snapshotKind())
+      if (consumer == null) {
+        continue;
+      }
+      boolean isRegistered = isRegistered(consumers.get(index));
+      // An evicted consumer keeps its shards, and the partition's CONSUMER_EXISTS would look like a registration.
+      boolean keepsFilter = isRegistered || shardCount > 0
+          || consumer.filter().shardCount() > 0
+              && consumer.filter().shardIndexes().size() == consumer.filter().shardCount();
+      boolean hasOptions = consumer.evictable() == registration.evictable() && consumer.snapshotKind().equals(kind);
+      if (keepsFilter && !consumer.filter().equals(filter) || isRegistered && !hasOptions) {
+        throw TidemarkException.of(ErrorCode.INVALID_ARGUMENT, "consumer " + Names.quote(consumer.name()) + " is "
+            + (isRegistered ? "registered" : "evicted") + " on partition " + Names.quote(partitions.get(index).name())
+            + " with evictable=" + consumer.evictable() + " and snapshot kind " + Names.quote(consumer.snapshotKind())
             + (consumer.filter().matchesAll() ? "" : " for [" + consumer.filter() + "]")
             + "; use those options, or unregister it first");
       }
     }
+    return true;
   }
 
   /** Partition 0 would otherwise report snapshot-policy=none for a log whose other partition can still be cut. */

@@ -39,6 +39,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client's operations over all partitions of a log. */
@@ -130,6 +131,34 @@ class PartitionedClientTest {
     assertThatThrownBy(() -> cluster.admin.registerConsumer("mixed", registration))
         .hasMessageContaining("on partition 'mixed:1' with evictable=true");
     assertThat(cluster.admin.listConsumers("mixed:0")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 4", "2, 0", "0, 2"})
+  void refusesARegistrationWithOtherShardsThanAnEvictedPartitionHas(int evictedCount, int shardCount) {
+    String name = "resharded-" + evictedCount + "-" + shardCount;
+    ConsumerRegistration registration = ConsumerRegistration.fromFloor("billing");
+    cluster.admin.createPartitionedLog(name, 2, Map.of("max-bytes", "2MiB"));
+    cluster.admin.registerConsumer(name + ":1", registration.withShardCount(evictedCount));
+    cluster.admin.evictConsumer(name + ":1", "billing", "test");
+
+    assertThatThrownBy(() -> cluster.admin.registerConsumer(name, registration.withShardCount(shardCount)))
+        .hasMessageContaining("is evicted on partition");
+    assertThat(cluster.admin.listConsumers(name + ":0")).isEmpty();
+  }
+
+  @Test
+  void refusedRegistrationDeclaresNoConsumer() {
+    cluster.admin.createPartitionedLog("undeclared", 2, Map.of("max-bytes", "2MiB", "snapshot-policy", "position"));
+    ConsumerRegistration registration = ConsumerRegistration.fromFloor("billing");
+    List.of("undeclared:0", "undeclared:1").forEach(name -> cluster.admin.registerConsumer(name, registration));
+    assertThatThrownBy(() -> cluster.admin.registerConsumer("undeclared", registration))
+        .hasMessageContaining("already registered on every partition");
+
+    cluster.admin.unregisterConsumer("undeclared:1", "billing");
+    cluster.appendValues("undeclared:1", List.of("a"));
+
+    assertThat(cluster.admin.trimLog("undeclared:1").floorOffset()).isOne();
   }
 
   @Test
