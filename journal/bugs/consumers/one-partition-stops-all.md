@@ -18,3 +18,4 @@ offset but the committed one skips or repeats records. The proxy needs a confirm
 one in its state. A consumer that does not follow the log now reads the partitions that open, and then fails. The methods of a reader
 threw `IllegalArgumentException` for a partition that was not open yet, and now throw that partition's failure.
 Two instances that had deferred different partitions fenced each other, so partition 0 is now opened first and never deferred.
+A read without a consumer now defers a partition too, also partition 0. One from the end cannot: a later opening would skip the records in between.

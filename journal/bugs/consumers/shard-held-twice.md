@@ -12,8 +12,8 @@ time from the consensus clock, which stops while a log sleeps. The cost: after a
 do all after an outage above 6 s, and renewals keep a log awake.
 
 The second attempt let each leader do the waiting, so no shard was assigned while elections came every 6 s, and `ArchiveFaultsIT` failed. A
-leader now reserves such a shard for one instance, which keeps its first deadline under later leaders. An HTTP instance cannot keep a
-deadline, nor can a client of 0.3.0, so those still wait for a leader that lasts 6 s. A key shard of that log which nobody has opened needs no wait;
+leader now reserves such a shard for one instance, which keeps its first deadline under later leaders. A client of 0.3.0 cannot keep a
+deadline, so it still waits for a leader that lasts 6 s. A key shard of that log which nobody has opened needs no wait;
 without that rule, `ProcessFaultsIT` once saw no cut.
 
 **Test.** `ShardTest.movesTheShardsOfADeadInstanceWhileEachLeaderLastsLessThanALease`, `ShardTest.waitsForTheLeaseOfAnInstanceThatIsCutOffWithTheLeader`, `ShardCoordinatorTest`.
@@ -25,3 +25,6 @@ operator's checkpoint or a new registration, of which a cut-off instance knows n
 **`ArchiveFaultsIT` failed again with no cut.** Its first fault came 2.1 s after the registration, just before the end of the 2 s for which a new group waits. Faults then came every few
 seconds, and two of four shards were never opened, so they held the floor. That wait protects holders, and a shard that was never opened under a settled leader has none. Such
 shards are now assigned after 0.3 s. The test is unchanged.
+
+**HTTP instances** now keep the remaining delay in their state. Only the time within requests shortens it. They drop it 4 s after their last renewal, by the nodes' wall clocks, since a leader forgets an instance after 6 s
+(`ShardReservationsTest`, `FiltersAndShardsTest.resumedInstanceGetsAnOpenedShardWhileEachLeaderLastsLessThanALease`).
