@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -33,10 +34,14 @@ public final class OpenBatches {
   /** Names the batches of one client for one log. */
   public record Key(long logId, long clientHash) {}
 
+  private record Wait(Key key, int nodeId) {}
+
   private final Cluster cluster;
   /** The receipt of each connection's oldest open batch, by the connection's token. */
   private final Map<Key, Map<Long, Long>> receiptNanosByKey = new HashMap<>();
   private final Map<Integer, Long> downNanosByNodeId = new ConcurrentHashMap<>();
+  /** Since when a client has waited for a node that does not answer. Its later batches share that wait. */
+  private final Map<Wait, Long> silenceNanosByWait = new ConcurrentHashMap<>();
 
   OpenBatches(Cluster cluster) {
     this.cluster = cluster;
@@ -48,6 +53,8 @@ public final class OpenBatches {
     downNanosByNodeId.keySet().removeIf(nodeId -> !brokers.isDown(nodeId));
     brokers.directory().listNodes().stream().map(NodeInfo::nodeId).filter(brokers::isDown)
         .forEach(nodeId -> downNanosByNodeId.putIfAbsent(nodeId, getNanoTime()));
+    silenceNanosByWait.entrySet().removeIf(wait -> getNanoTime()
+        - wait.getValue() > (brokers.isDown(wait.getKey().nodeId()) ? 2 * MAX_DOWN_NANOS : MAX_WAIT_NANOS));
     cluster.getEventLoop().schedule(DOWN_CHECK_INTERVAL_NANOS, this::trackDownNodes);
   }
 
@@ -100,9 +107,13 @@ public final class OpenBatches {
         new LogRequest.CheckOpenBatches(key.logId(), key.clientHash(), connectionToken, getNanoTime() - receiptNanos);
     cluster.probeNode(node, request).thenAcceptAsync(response -> {
       boolean isOpen = response instanceof Failure failure && failure.code() == ErrorCode.OVERLOADED;
-      if (response instanceof Response.Done
-          || getNanoTime() - receiptNanos > (isOpen ? MAX_WAIT_NANOS : BATCH_TIMEOUT_NANOS)) {
-        hasAnswered.complete(isOpen || response instanceof Response.Done);
+      boolean isAnswer = isOpen || response instanceof Response.Done;
+      Long silenceNanos = silenceNanosByWait.compute(new Wait(key, node.nodeId()),
+          (_, startNanos) -> isAnswer ? null : Objects.requireNonNullElse(startNanos, receiptNanos));
+      if (silenceNanos == null
+          ? !isOpen || getNanoTime() - receiptNanos > MAX_WAIT_NANOS
+          : getNanoTime() - silenceNanos > BATCH_TIMEOUT_NANOS) {
+        hasAnswered.complete(isAnswer);
       } else {
         cluster.getEventLoop().schedule(POLL_INTERVAL_NANOS,
             () -> pollNode(node, key, connectionToken, receiptNanos, hasAnswered));

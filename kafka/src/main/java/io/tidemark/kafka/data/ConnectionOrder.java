@@ -6,7 +6,6 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Response;
 import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -25,10 +24,18 @@ final class ConnectionOrder {
   private static final long WAITING_OFFSET_NANOS = Duration.ofMillis(50).toNanos();
   /** With this many open batches, the connection may soon leave further ones in its socket. */
   private static final int MIN_BACKLOG_COUNT = 32;
-  private static final long BACKLOG_NANOS = Duration.ofMillis(200).toNanos();
+  /** So may a batch that has waited this long for another node, since a request can keep the next from starting. */
+  private static final long MIN_BACKLOG_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+  /** Within this time the connection reads from its socket again. */
+  private static final long BACKLOG_NANOS = Duration.ofMillis(500).toNanos();
+  /** A producer that always has many open batches must not delay the other ones for ever. */
+  private static final long MAX_BACKLOG_NANOS = Duration.ofSeconds(30).toNanos();
 
-  /** {@code permit} completes with whether the batch may be sent. */
-  private record Batch(long receiptNanos, CompletableFuture<Boolean> permit) {}
+  /**
+   * @param receiptNanos the earliest time at which the batch may have reached the socket
+   * @param permit completes with whether the batch may be sent
+   */
+  private record Batch(long arrivalNanos, long receiptNanos, CompletableFuture<Boolean> permit) {}
 
   private final Caller caller;
   private final OpenBatches.Key key;
@@ -41,6 +48,8 @@ final class ConnectionOrder {
   /** Until {@link #backlogEndNanos}, a batch may have waited in the socket since this time. */
   private long backlogStartNanos;
   private long backlogEndNanos;
+  /** The last batch that has waited for another connection for so long that a backlog may follow it. */
+  private long lastDelayedIndex = -1;
 
   ConnectionOrder(Caller caller, OpenBatches.Key key) {
     this.caller = caller;
@@ -60,15 +69,18 @@ final class ConnectionOrder {
     long maxIdleNanos = nowNanos - unstableEndNanos < 0 ? MAX_UNSTABLE_IDLE_NANOS : MAX_IDLE_NANOS;
     if (caller.getClusterFormat() >= FormatVersion.V4
         && (currentTerm != term || nowNanos - lastArrivalNanos > maxIdleNanos && !hasBacklog())) {
-      permit = permit.thenCombineAsync(caller.awaitEarlierBatches(location, key, token, nowNanos),
+      permit = permit.thenCombineAsync(caller.awaitEarlierBatches(location, key, token, receiptNanos),
           Boolean::logicalAnd, caller.getChannel());
     }
     term = currentTerm;
     lastArrivalNanos = nowNanos;
     var batchPermit = new CompletableFuture<Boolean>();
-    batchesByIndex.put(batchIndex, new Batch(receiptNanos, batchPermit));
+    batchesByIndex.put(batchIndex, new Batch(nowNanos, receiptNanos, batchPermit));
     // Each stage has one dependent, since several would run in reverse order.
     permit = permit.thenApply(isPermitted -> {
+      if (getNanoTime() - nowNanos > MIN_BACKLOG_DELAY_NANOS) {
+        lastDelayedIndex = batchIndex;
+      }
       batchPermit.complete(isPermitted);
       publishReceipt();
       return isPermitted;
@@ -79,10 +91,13 @@ final class ConnectionOrder {
 
   void removeBatch(long batchIndex) {
     long nowNanos = getNanoTime();
-    Map.Entry<Long, Batch> oldest = batchesByIndex.firstEntry();
-    if (batchesByIndex.size() >= MIN_BACKLOG_COUNT && nowNanos - oldest.getValue().receiptNanos() > BACKLOG_NANOS
-        && caller.forwardsBatches(key.logId())) {
-      backlogStartNanos = oldest.getValue().receiptNanos();
+    Batch oldest = batchesByIndex.firstEntry().getValue();
+    boolean startsBacklog = batchIndex <= lastDelayedIndex
+        || nowNanos - oldest.arrivalNanos() > MIN_BACKLOG_DELAY_NANOS && caller.forwardsBatches(key.logId());
+    boolean continuesBacklog =
+        oldest.receiptNanos() == backlogStartNanos && batchesByIndex.size() >= MIN_BACKLOG_COUNT;
+    if ((startsBacklog || continuesBacklog) && nowNanos - oldest.receiptNanos() < MAX_BACKLOG_NANOS) {
+      backlogStartNanos = oldest.receiptNanos();
       backlogEndNanos = nowNanos + BACKLOG_NANOS;
     }
     batchesByIndex.remove(batchIndex);
