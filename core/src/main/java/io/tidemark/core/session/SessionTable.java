@@ -6,6 +6,7 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
+import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
@@ -141,6 +142,15 @@ public final class SessionTable {
       case SessionCommand.CloseSession close -> closeSession(close.sessionId());
       case SessionCommand.DeleteSession delete -> deleteSession(delete);
     };
+  }
+
+  /** Returns whether {@code command} names a session to delete that does not exist. */
+  public boolean isFailingDeletion(Command command) {
+    if (!(command instanceof SessionCommand.DeleteSession delete)) {
+      return false;
+    }
+    Session session = sessionsByName.get(delete.name());
+    return session == null || delete.sessionId() != 0 && delete.sessionId() != session.getSessionId();
   }
 
   /** Returns the answer to a batch that must not be stored, or null if it is the next one of its session. */
@@ -301,7 +311,7 @@ public final class SessionTable {
   /** The caller adds the decision to the response. */
   private Response deleteSession(SessionCommand.DeleteSession command) {
     Session session = sessionsByName.get(command.name());
-    if (session == null || command.sessionId() != 0 && command.sessionId() != session.getSessionId()) {
+    if (session == null || isFailingDeletion(command)) {
       return Failure.of(ErrorCode.UNKNOWN_SESSION, "session " + Names.quote(command.name())
           + (session == null ? " does not exist" : " has id " + session.getSessionId() + ", not " + command.sessionId())
           + "; see 'tidemark session list'");

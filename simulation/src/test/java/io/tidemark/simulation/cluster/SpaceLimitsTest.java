@@ -3,8 +3,12 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +19,31 @@ import org.junit.jupiter.api.Test;
 @Tag("long")
 class SpaceLimitsTest extends ControllerScenario {
   private static final Map<String, String> POSITION_POLICY = Map.of("snapshot-policy", "position");
+
+  @Test
+  void repeatedDeletionsOfAnUnknownSessionEndBeyondTheBudget() {
+    startCluster(3, Map.of());
+    Response.LogLocation log = cluster.createLog("orders", Map.of("max-bytes", "1MiB", "snapshot-policy", "position"));
+    commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+    commitCommand(log, new SessionCommand.OpenSession("finished"));
+    assertThatThrownBy(() -> appendBytes(log, 1 << 20)).hasMessageContaining("refuses appends");
+    var deletion = new SessionCommand.DeleteSession("unknown", "x".repeat(1000), 0);
+
+    Response response = Response.DONE;
+    for (int token = 1; token <= 2500; token++) {
+      response = cluster.awaitResult(cluster.getClient().sendRequest(cluster.awaitLeader(log.logId()),
+          new LogRequest.Control(log.logId(), token, "operator", deletion,
+              cluster.getCommittedLog(log.logId()).getCommitIndex() + 1),
+          TIMEOUT));
+    }
+
+    assertThat(response).isInstanceOfSatisfying(Failure.class,
+        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FULL));
+    commitCommand(log, new SessionCommand.DeleteSession("finished", "test", 0));
+    commitCommand(log, new ConsumerCommand.UnregisterConsumer("audit"));
+    cluster.runFor(Duration.ofSeconds(2));
+    appendBytes(log, 1 << 16);
+  }
 
   /** A known issue: the lost copy of one log has priority over the evictable consumers of another. */
   @Test
