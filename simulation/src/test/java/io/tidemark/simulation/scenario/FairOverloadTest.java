@@ -121,6 +121,18 @@ class FairOverloadTest extends Scenario {
     assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
   }
 
+  /** A known issue: each session decides alone, so all three fail although one would fit. */
+  @Test
+  void expectedToFailKeepsOneOfThreeEqualSessionsThatFits() {
+    limitCapacity(5e6);
+
+    List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
+
+    assertThat(appends.subList(appends.size() - 3, appends.size()))
+        .allMatch(CompletableFuture::isCompletedExceptionally);
+    cluster.awaitResult(producer.startAppend());
+  }
+
   @Test
   void failsNoSessionBelowTwiceItsShare() {
     limitCapacity(8e6);
