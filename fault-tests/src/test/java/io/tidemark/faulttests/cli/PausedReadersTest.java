@@ -20,6 +20,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -32,14 +33,18 @@ class PausedReadersTest {
   private static final int RECORDS_PER_STEP = 2_000;
   private static final int FETCH_BYTES = 4 << 20;
   private static final byte[] VALUE = new byte[1_000];
+  private static final int LARGE_RECORD_COUNT = 12;
+  private static final int LARGE_VALUE_BYTES = (16 << 20) - 200;
   private static final long MAX_RESIDENT_KIB = 512 << 10;
 
   private final TestCluster cluster =
-      new TestCluster("--nodes 1 --read-proxies 1 --base-port " + TestCluster.findBasePort());
+      new TestCluster("--nodes 1 --read-proxies 1 --base-port " + TestCluster.findBasePort(), "2GiB");
   private final LocalProxy proxy = cluster.getLocalCluster().getProxies().getFirst();
   private final Address address = proxy.loadConfig().address();
   private final long logId = cluster.getClient().getAdmin().createLog("orders").logId();
   private final List<Socket> pausedReaders = new ArrayList<>();
+  /** 0 if there is no log of large records. */
+  private long largeLogId;
 
   PausedReadersTest() throws IOException {}
 
@@ -53,6 +58,25 @@ class PausedReadersTest {
 
   @Test
   void proxyStaysWithinItsMemoryAndServesOtherReaders() throws IOException {
+    appendBesidePausedReaders();
+
+    assertThat(readPeakResidentKib()).isLessThan(MAX_RESIDENT_KIB);
+  }
+
+  /** These readers fill the cursors and the quota for outgoing records, so the caches must yield their memory. */
+  @Test
+  void proxyStaysWithinItsDirectMemoryWithReadersOfTheLargestRecords() throws IOException {
+    largeLogId = cluster.getClient().getAdmin().createLog("images", Map.of("max-record-bytes", "16MiB")).logId();
+    try (AppendSession session = cluster.getClient().openSession("images")) {
+      for (int index = 0; index < LARGE_RECORD_COUNT; index++) {
+        var _ = session.append(null, new byte[LARGE_VALUE_BYTES]);
+      }
+    }
+
+    appendBesidePausedReaders();
+  }
+
+  private void appendBesidePausedReaders() throws IOException {
     try (AppendSession session = cluster.getClient().openSession("orders");
         LogReader currentReader = openReader(0)) {
       long endOffset = 0;
@@ -66,6 +90,9 @@ class PausedReadersTest {
         if (step == STEP_COUNT / 2) {
           addPausedReaders(endOffset);
         }
+        if (step >= STEP_COUNT / 2 && largeLogId != 0) {
+          addPausedReadersOfLargeRecord(step % LARGE_RECORD_COUNT);
+        }
       }
       try (LogReader lateReader = openReader(endOffset / 2)) {
         readUpTo(lateReader, endOffset);
@@ -73,7 +100,6 @@ class PausedReadersTest {
     }
 
     assertThat(Files.readString(proxy.getLogFile())).doesNotContain("OutOf", "ERROR");
-    assertThat(readPeakResidentKib()).isLessThan(MAX_RESIDENT_KIB);
   }
 
   private LogReader openReader(long offset) {
@@ -94,11 +120,19 @@ class PausedReadersTest {
     for (int index = 0; index < PAUSED_READER_COUNT; index++) {
       long offset = endOffset * (index * 37 % PAUSED_READER_COUNT) / PAUSED_READER_COUNT;
       if (index % 4 == 0) {
-        sendWithoutReading(address, encodeSubscription(offset));
+        sendWithoutReading(address, encodeSubscription(logId, offset));
       } else {
-        sendWithoutReading(kafkaAddress, encodeKafkaFetches(offset));
+        sendWithoutReading(kafkaAddress, encodeKafkaFetches("orders", offset));
       }
     }
+  }
+
+  private void addPausedReadersOfLargeRecord(long offset) throws IOException {
+    sendWithoutReading(address, encodeSubscription(largeLogId, offset));
+    sendWithoutReading(proxy.loadConfig().kafkaAddress().orElseThrow(), encodeKafkaFetches("images", offset));
+    String request = "GET /api/v1/logs/images/records?from=" + offset + " HTTP/1.1\r\nHost: 127.0.0.1\r\n\r\n";
+    sendWithoutReading(proxy.loadConfig().httpAddress().orElseThrow(),
+        Unpooled.copiedBuffer(request, StandardCharsets.UTF_8));
   }
 
   private void sendWithoutReading(Address target, ByteBuf requests) throws IOException {
@@ -110,19 +144,19 @@ class PausedReadersTest {
   }
 
   /** Returns six requests of version 4, each for 4 MiB of partition 0. */
-  private static ByteBuf encodeKafkaFetches(long offset) {
+  private static ByteBuf encodeKafkaFetches(String topic, long offset) {
     ByteBuf requests = Unpooled.buffer();
     for (int index = 0; index < 6; index++) {
       ByteBuf request = Unpooled.buffer().writeShort(1).writeShort(4).writeInt(index).writeShort(-1);
       request.writeInt(-1).writeInt(100).writeInt(FETCH_BYTES).writeInt(FETCH_BYTES).writeByte(0);
-      request.writeInt(1).writeShort(6).writeBytes("orders".getBytes(StandardCharsets.UTF_8));
+      request.writeInt(1).writeShort(topic.length()).writeBytes(topic.getBytes(StandardCharsets.UTF_8));
       request.writeInt(1).writeInt(0).writeLong(offset).writeInt(FETCH_BYTES);
       requests.writeInt(request.readableBytes()).writeBytes(request);
     }
     return requests;
   }
 
-  private ByteBuf encodeSubscription(long offset) {
+  private static ByteBuf encodeSubscription(long logId, long offset) {
     ByteBuf frame = Unpooled.buffer();
     FrameCodec.writeFrameStart(frame, 1, new LogRequest.Subscribe(logId, offset, false, "", 24 << 20), 0);
     return frame;

@@ -58,7 +58,11 @@ final class TestCluster implements AutoCloseable {
 
   /** Starts a cluster for one test class. {@code options} include the base port. */
   TestCluster(String options) throws IOException {
-    runCommand("cluster start --json --disk-capacity 512MiB --set event-loops=1 " + options,
+    this(options, "512MiB");
+  }
+
+  TestCluster(String options, String diskCapacity) throws IOException {
+    runCommand("cluster start --json --disk-capacity " + diskCapacity + " --set event-loops=1 " + options,
         "--directory", clusterDirectory).expectSuccess();
     cluster = LocalCluster.open(clusterDirectory);
     cluster.getNodes().forEach(node -> node.setEnvironment(JVM_ENVIRONMENT));

@@ -72,6 +72,7 @@ final class BacklogCursor implements SubscriptionListener {
   /** Since the subscription opened. */
   private long receivedBytes;
   private double bytesPerRecord;
+  private int lastChunkBytes;
   private long waitBudgetNanos = MAX_WAIT_BUDGET_NANOS;
   private long sampleNanos;
   private long sampleEndOffset;
@@ -114,7 +115,13 @@ final class BacklogCursor implements SubscriptionListener {
 
   /** Returns whether its readers are sequential, and limited by a small window. */
   boolean needsLargeWindow() {
-    return isOpen() && !isLarge() && receivedBytes >= 4L * SMALL_WINDOW_BYTES && starvedFraction > 0.25;
+    return isOpen() && !isLarge() && receivedBytes >= 4L * SMALL_WINDOW_BYTES && starvedFraction > 0.25
+        && lastChunkBytes < LARGE_WINDOW_BYTES / 2;
+  }
+
+  /** Returns the size of the latest message. A batch is sent whole, so that can exceed any window. */
+  int getLastChunkBytes() {
+    return lastChunkBytes;
   }
 
   boolean hasWaiters() {
@@ -247,6 +254,7 @@ final class BacklogCursor implements SubscriptionListener {
     heldChunks.add(new RecordChunk(fromOffset, toOffset, leaderEpochId, OwnedBuffers.retainOrCopy(batches)));
     heldBytes += batches.readableBytes();
     receivedBytes += batches.readableBytes();
+    lastChunkBytes = batches.readableBytes();
     bytesPerRecord = (double) batches.readableBytes() / (toOffset - fromOffset);
     endOffset = toOffset;
     archiveFailureCount = 0;

@@ -3,6 +3,7 @@ package io.tidemark.server.proxy;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.server.read.RecordChunk;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.function.Predicate;
  */
 final class BacklogCursors {
   private static final int MAX_OPEN_COUNT = 10;
+  /** A cursor of large batches counts as one more for each multiple of this size. It holds two such batches. */
+  private static final int CHUNK_BYTES_PER_CURSOR = 7 << 19;
   private static final int MAX_LARGE_COUNT = 2;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   /** The time that readers have to take their records before the cursor is closed in favor of another. */
@@ -45,7 +48,7 @@ final class BacklogCursors {
       return true;
     }
     BacklogCursor cursor = cursors.stream().filter(other -> other.log.equals(log) && other.getEndOffset() == offset)
-        .findFirst().orElseGet(() -> new BacklogCursor(client, log, offset, this::mergeCursors));
+        .findFirst().orElseGet(() -> new BacklogCursor(client, log, offset, this::onChunkAdded));
     cursors.add(cursor);
     cursor.addWaiter(onDone);
     openIfPossible(cursor, listOpenCursors());
@@ -76,6 +79,26 @@ final class BacklogCursors {
     return cursors.stream().filter(BacklogCursor::isOpen).toList();
   }
 
+  /** Closes other cursors if the batches turn out to be larger than was assumed at their opening. */
+  private void onChunkAdded(BacklogCursor advanced) {
+    mergeCursors(advanced);
+    if (advanced.getLastChunkBytes() >= CHUNK_BYTES_PER_CURSOR) {
+      for (BacklogCursor other : listOpenCursors().reversed()) {
+        if (!other.equals(advanced) && sumWeights(listOpenCursors()) > MAX_OPEN_COUNT) {
+          other.closeSubscription();
+        }
+      }
+    }
+  }
+
+  /** A cursor is expected to get batches as large as those of any cursor of its log. */
+  private int sumWeights(List<BacklogCursor> counted) {
+    List<BacklogCursor> oversized =
+        cursors.stream().filter(cursor -> cursor.getLastChunkBytes() >= CHUNK_BYTES_PER_CURSOR).toList();
+    return counted.stream().mapToInt(cursor -> 1 + oversized.stream().filter(other -> other.log.equals(cursor.log))
+        .mapToInt(BacklogCursor::getLastChunkBytes).max().orElse(0) / CHUNK_BYTES_PER_CURSOR).sum();
+  }
+
   /** Makes the readers of the cursors that {@code advanced} has passed continue on it, unless those are faster. */
   private void mergeCursors(BacklogCursor advanced) {
     removeCursors(cursor -> cursor.log.equals(advanced.log) && advanced.containsOffset(cursor.getEndOffset())
@@ -95,16 +118,22 @@ final class BacklogCursors {
     if (cursor.isOpen() || openCursors.stream().anyMatch(cursor::shouldWaitFor)) {
       return false;
     }
-    if (openCursors.size() >= MAX_OPEN_COUNT) {
-      Optional<BacklogCursor> replaced = selectReplacedCursor(openCursors);
+    List<BacklogCursor> kept = new ArrayList<>(openCursors);
+    // The weights visit every cursor, of which hundreds can wait.
+    while (kept.size() >= MAX_OPEN_COUNT
+        || !kept.isEmpty() && sumWeights(kept) + sumWeights(List.of(cursor)) > MAX_OPEN_COUNT) {
+      Optional<BacklogCursor> replaced = selectReplacedCursor(kept);
       if (replaced.isEmpty()) {
         return false;
       }
-      replaced.get().closeSubscription();
-      // It takes its next turn after all that wait now.
-      cursors.remove(replaced.get());
-      cursors.add(replaced.get());
+      kept.remove(replaced.get());
     }
+    openCursors.stream().filter(other -> !kept.contains(other)).forEach(replaced -> {
+      replaced.closeSubscription();
+      // It takes its next turn after all that wait now.
+      cursors.remove(replaced);
+      cursors.add(replaced);
+    });
     cursor.openSubscription(BacklogCursor.SMALL_WINDOW_BYTES);
     return true;
   }
