@@ -100,8 +100,8 @@ final class AccessPolicy {
     boolean isRepeated = change instanceof AccessChange.SuspendRights(long restoreId)
         ? hasRecordedRestore(restoreId)
         : findCachedResponse(record.token(), record.firstIndex()).isPresent();
-    // Older releases ignore a suspension, so before format 4 it refuses only the changes that they skip.
-    boolean refusesSenders = suspended && (catalogFormat >= FormatVersion.V4 || record.newerChange().isPresent());
+    // Nodes can differ in a suspension that an older release has skipped, so no grant or token may depend on it.
+    boolean refusesSenders = suspended && change instanceof AccessChange.ConfirmRights;
     if (offset < nextOffset || isRepeated
         || record.sender().filter(sender -> refusesSenders || !isAllowed(sender, change)).isPresent()) {
       return false;
