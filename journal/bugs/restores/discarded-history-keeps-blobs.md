@@ -15,7 +15,8 @@ history. `retention export` showed evictions that never happened, and after the 
 **Rejected.** Deleting blobs at a truncation or an install: a replica that is behind may hold a copy that a snapshot's majority includes.
 
 **Costs.** After each start a replica reads all archives, and all snapshots that 0.1.0 wrote, before it rejoins or is ready. An archive that
-no replica can read makes the older ones unreadable too. A replica that becomes active without a rejoin entry, or crashes right after it, keeps an
+no replica can read makes older ones unreadable too, unless they were sealed in format 4: the state keeps 64 bits of each of those hashes, which
+takes at most 128 KiB per checkpoint. A replica that becomes active without a rejoin entry, or crashes right after it, keeps an
 unreferenced blob, without serving it to clients, until the log reaches its name or the replica next rejoins.
 
 **Test.** `DiscardedBlobsTest`.

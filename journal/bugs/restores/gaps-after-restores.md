@@ -19,6 +19,6 @@ A file on each node was rejected: a node that is emptied or joins later would la
 instead: this suspension, and the [tags of epoch ids](unverifiable-tokens.md). The raise now tags a possible restore that no record has followed.
 
 **Cost.** One byte per term. A resumption before format 4 has no decision record. A node of 0.3.0 enforces no suspension, and one that
-is upgraded after the confirmation can need another `access confirm`.
+is upgraded after the confirmation suspends the rights alone until another `access confirm`. No grant or revocation therefore depends on a suspension.
 
 **Tests.** `KafkaReadsTest`, `RestoredRightsTest.suspendsRightsOfCopyFromFormat3`, `LeaderEpochIndexTest`.

@@ -10,4 +10,6 @@ the former voters alone is safe. That includes one that needs only a majority wi
 **What a fix needs.** The later voters' ids in the witness, and a request by which a node without a replica reports its witness.
 If the log had moved on again, or to nodes that joined after the backup, the restored catalog may not be able to reach them.
 
+On six processes, the command in `log status` resumed the log with the records of its copy.
+
 **Test.** `RestoreTest.expectedToFailResumesMovedLogAfterRestoreOfAllNodes`.

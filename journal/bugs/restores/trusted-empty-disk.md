@@ -12,6 +12,10 @@ command includes empty replicas, and fails if it achieves nothing. The election 
 voter that missed it loses later elections and finds that it must be copied anew; a leader ignores its reports
 meanwhile.
 
+**Runs on five processes with `trust-disks-after=5s`.** After a power loss with one node missing, the log resumed with all records and three
+decisions. Three restored disks followed the one complete voter. Three empty disks stayed without a leader, also beside the two
+complete voters, and the suggested `log trust-disks` then kept every record.
+
 **Cost.** Trust takes up to 2 s longer if a voter does not answer, and is refused while a reachable voter is starting or
 has failed. The term jumps to a multiple of 1,000,000.
 

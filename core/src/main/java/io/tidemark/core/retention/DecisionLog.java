@@ -1,16 +1,19 @@
 package io.tidemark.core.retention;
 
 import io.tidemark.core.space.Budget;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.DecisionChain;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 
 /**
  * The decisions of a log. The newest are in the replicated state. Older ones are in page blobs of
- * {@link #DECISIONS_PER_PAGE} each, of which the state keeps only the range, so that its size is bounded.
+ * {@link #DECISIONS_PER_PAGE} each, of which the state keeps only the range and a part of each hash, so that its size
+ * is bounded.
  */
 public final class DecisionLog {
   public static final int DECISIONS_PER_PAGE = 32;
@@ -26,11 +29,13 @@ public final class DecisionLog {
   private record Page(List<Decision> decisions) {}
 
   record Image(long firstPageIndex, long nextPageIndex, long pageBytes, String lastHash,
-      List<Decision> recent) {
-    static final Image EMPTY = new Image(0, 0, 0, "", List.of());
+      List<Decision> recent, List<Long> hashPrefixes) {
+    static final Image EMPTY = new Image(0, 0, 0, "", List.of(), List.of());
   }
 
   private final List<Decision> recent;
+  /** The first 64 bits of the last hash of each page that was sealed in format 4 and has not expired. */
+  private final List<Long> hashPrefixes;
   private long firstPageIndex;
   private long nextPageIndex;
   private long pageBytes;
@@ -38,6 +43,7 @@ public final class DecisionLog {
 
   DecisionLog(Image image) {
     recent = new ArrayList<>(image.recent());
+    hashPrefixes = new ArrayList<>(image.hashPrefixes());
     firstPageIndex = image.firstPageIndex();
     nextPageIndex = image.nextPageIndex();
     pageBytes = image.pageBytes();
@@ -83,6 +89,16 @@ public final class DecisionLog {
     return recent.isEmpty() ? lastHash : recent.getFirst().previousHash();
   }
 
+  /** Returns whether the state tells, without the later pages, that a sealed page ends in {@code hash}. */
+  public boolean confirmsPageHash(long pageIndex, String hash) {
+    long prefixIndex = pageIndex - (nextPageIndex - hashPrefixes.size());
+    return prefixIndex >= 0 && pageIndex < nextPageIndex && hashPrefixes.get((int) prefixIndex) == parsePrefix(hash);
+  }
+
+  private static long parsePrefix(String hash) {
+    return HexFormat.fromHexDigitsToLong(hash, 0, 2 * Long.BYTES);
+  }
+
   /** Returns whether the recent decisions fill the next page. */
   public boolean isPageDue() {
     return recent.size() >= DECISIONS_PER_PAGE;
@@ -99,7 +115,7 @@ public final class DecisionLog {
   }
 
   Image toImage() {
-    return new Image(firstPageIndex, nextPageIndex, pageBytes, lastHash, listRecent());
+    return new Image(firstPageIndex, nextPageIndex, pageBytes, lastHash, listRecent(), List.copyOf(hashPrefixes));
   }
 
   long getNextDecisionId() {
@@ -126,7 +142,10 @@ public final class DecisionLog {
     lastHash = decision.hash();
   }
 
-  void sealNextPage() {
+  void sealNextPage(int formatVersion) {
+    if (formatVersion >= FormatVersion.V4) {
+      hashPrefixes.add(parsePrefix(recent.get(DECISIONS_PER_PAGE - 1).hash()));
+    }
     pageBytes += encodeNextPage().length;
     recent.subList(0, DECISIONS_PER_PAGE).clear();
     nextPageIndex++;
@@ -150,5 +169,6 @@ public final class DecisionLog {
   void removeOldestPages(long removedCount) {
     pageBytes -= pageBytes / (nextPageIndex - firstPageIndex) * removedCount;
     firstPageIndex += removedCount;
+    hashPrefixes.subList(0, (int) Math.max(0, hashPrefixes.size() - (nextPageIndex - firstPageIndex))).clear();
   }
 }

@@ -147,7 +147,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
   Response sealPage(LeaderCommand.SealDecisionPage command) {
     DecisionLog decisions = data.decisions;
     if (decisions.isPageDue() && command.pageIndex() == decisions.getNextPageIndex()) {
-      decisions.sealNextPage();
+      decisions.sealNextPage(data.formatVersion);
       if (decisions.expirePages(data.budget)) {
         // The reason is part of the hash chain, so older formats keep their wording.
         String subject = data.formatVersion < FormatVersion.V3 ? "the archives" : "the decision pages";

@@ -67,7 +67,7 @@ public final class BlobVerifier {
   /** The blobs of earlier runs that this run has not replaced. */
   private final Set<String> inheritedNames;
   private ChainPosition newestPage = new ChainPosition(-1, "");
-  /** The newest sealed page that is not verified. The expected hashes of older ones are unknown. */
+  /** The newest sealed page that is not verified. The chain tells no hash of an older one. */
   private ChainPosition unverifiedPage = newestPage;
 
   public BlobVerifier(ReplicaAccess replica) {
@@ -158,7 +158,7 @@ public final class BlobVerifier {
         Stream.of(BlobNames.formatPageName(unverifiedPage.pageIndex())).filter(this::isMismatched)).toList();
   }
 
-  /** Returns empty if the state does not require {@code name}, or if a newer page is not verified. */
+  /** Returns empty if the state does not require {@code name}, or if nothing tells the hash of that page. */
   public Optional<String> findExpectedHash(String name) {
     OptionalLong snapshotId = BlobNames.parseSnapshotId(name);
     if (snapshotId.isPresent()) {
@@ -167,13 +167,22 @@ public final class BlobVerifier {
     }
     verifyChain();
     long pageIndex = BlobNames.parsePageIndex(name).orElse(-1);
-    if (pageIndex < replica.getState().getDecisions().getFirstPageIndex()
-        || pageIndex < unverifiedPage.pageIndex() || pageIndex > newestPage.pageIndex()) {
+    if (pageIndex < replica.getState().getDecisions().getFirstPageIndex() || pageIndex > newestPage.pageIndex()) {
       return Optional.empty();
+    }
+    if (pageIndex < unverifiedPage.pageIndex()) {
+      // The newer page may be lost on every replica.
+      return findConfirmedPage(pageIndex).map(Identity::hash)
+          .or(() -> findConfirmedPage(pageIndex + 1).map(Identity::previousHash));
     }
     return pageIndex == unverifiedPage.pageIndex()
         ? Optional.of(unverifiedPage.hash())
         : Optional.ofNullable(identitiesByName.get(name)).map(Identity::hash);
+  }
+
+  private Optional<Identity> findConfirmedPage(long pageIndex) {
+    return Optional.ofNullable(identitiesByName.get(BlobNames.formatPageName(pageIndex)))
+        .filter(identity -> replica.getState().getDecisions().confirmsPageHash(pageIndex, identity.hash()));
   }
 
   /** Follows the chain from the state to older pages, as far as their identities are known and match. */

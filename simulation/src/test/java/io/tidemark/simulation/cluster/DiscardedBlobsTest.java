@@ -163,9 +163,8 @@ class DiscardedBlobsTest extends RestoreScenario {
     assertThat(readBlobFiles(cluster.getNode(1))).containsOnlyKeys(expectedBlobs.keySet());
   }
 
-  /** A known issue: only the next page has the hash that tells a page from that of a discarded history. */
   @Test
-  void expectedToFailServesPageBeforeOneThatNoReplicaHas() throws IOException {
+  void servesPageBeforeOneThatNoReplicaHasUnlessItIsOfTheDiscardedHistory() throws IOException {
     createHistories(true);
     for (SimulatedNode node : cluster.getNodes()) {
       node.kill();
@@ -174,6 +173,17 @@ class DiscardedBlobsTest extends RestoreScenario {
     cluster.getNodes().forEach(SimulatedNode::start);
     cluster.runFor(Duration.ofSeconds(5));
 
+    assertThat(
+        ((RetentionResponse.DecisionList) awaitResult(cluster.client.queryLog(log, new Query.ListDecisions(1))))
+            .decisions().getFirst().decisionId())
+        .isEqualTo(1);
+
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.kill();
+      writeDiscardedBlob(node, "decisions-0.blob");
+    }
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
     assertThatThrownBy(() -> awaitResult(cluster.client.queryLog(log, new Query.ListDecisions(1))))
         .hasMessageContaining("decisions-0");
   }
