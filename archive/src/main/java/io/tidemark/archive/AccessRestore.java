@@ -25,7 +25,7 @@ public final class AccessRestore {
 
   /**
    * @param current the rights that were valid at the last upload
-   * @param unrefuted those and the rights of which an archive of release 0.3.0 does not show whether they were
+   * @param unrefuted those and the rights that a damaged object, or an archive of release 0.3.0, leaves in doubt
    * @param archived those and the rights that a later upload lacks, or that the target cluster itself has archived
    * @param timeMillis of the last upload that shows rights
    */
@@ -50,21 +50,23 @@ public final class AccessRestore {
     List<Manifest> foreign = manifests.stream().filter(manifest -> !isOfTarget(manifest)).toList();
     List<AccessView> sources = new ArrayList<>(foreign.stream().map(AccessView::new).toList());
     List<AccessView> views = new ArrayList<>(manifests.stream().map(AccessView::new).toList());
+    List<AccessView> unreadable = new ArrayList<>();
     for (String clusterId : listNames(SiteAccess.DIRECTORY)) {
       List<Manifest> own = foreign.stream().filter(manifest -> manifest.keys().isOfCluster(clusterId)).toList();
       for (String uuid : own.isEmpty() ? List.<String>of() : listSiteUuids(clusterId, own)) {
         // Any other writer may belong to a copy of the cluster, so it can withhold a right but add none.
         SiteAccess.readLatest(store, clusterId, uuid,
             name -> own.stream().anyMatch(manifest -> SiteAccess.isWrittenBy(name, manifest.keys())), _ -> false)
-            .forEach(site -> sources.add(new AccessView(site)));
+            .forEach(site -> (site.isUnreadable() ? unreadable : sources).add(new AccessView(site)));
         SiteAccess.readLatest(store, clusterId, uuid, _ -> true, site -> isOfOtherHistory(site, own))
-            .forEach(site -> views.add(new AccessView(site)));
+            .forEach(site -> (site.isUnreadable() ? unreadable : views).add(new AccessView(site)));
       }
     }
     views.addAll(sources.subList(foreign.size(), sources.size()));
     listUnversionedSiblings(foreign, logNames).forEach(manifest -> views.add(new AccessView(manifest)));
     ArchivedAccess unrefuted = AccessView.mergeViews(sources, views, logNames);
-    return new Selection(AccessView.omitUnverified(unrefuted, views), unrefuted,
+    views.addAll(unreadable);
+    return new Selection(AccessView.omitUnverified(AccessView.mergeViews(sources, views, logNames), views), unrefuted,
         AccessView.mergeViews(Stream.concat(manifests.stream().map(AccessView::new), sources.stream()).toList(),
             List.of(), logNames),
         views.stream().mapToLong(AccessView::getTimeMillis).max().orElse(0));

@@ -59,6 +59,9 @@ public final class ArchiveAudit {
       }
     }
     verifyCompleteness(partitions);
+    if (name.isEmpty()) {
+      SiteAccess.verifyObjects(reader.getStore(), damage -> listener.onDamaged(SiteAccess.DIRECTORY, damage));
+    }
   }
 
   private List<String> listLogNames(Optional<String> name) {
@@ -71,6 +74,7 @@ public final class ArchiveAudit {
     Manifest manifest = listed;
     for (int attemptCount = 1;; attemptCount++) {
       try {
+        var _ = reader.findRestorePoint(manifest);
         listener.onVerified(ArchiveVerifier.verifyInstance(reader, manifest));
         return;
       } catch (ArchiveException e) {

@@ -6,6 +6,8 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.state.DataEntries;
+import io.tidemark.protocol.Names;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.record.RecordCursor;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,9 +29,10 @@ public final class ArchiveReader {
     this.store = store;
   }
 
+  /** Omits what no log can be named, such as the {@code lost+found} of a file system. */
   public List<String> listLogNames() {
     return awaitResult(store.listNames("", "", Integer.MAX_VALUE)).stream()
-        .filter(name -> !name.startsWith("@")).toList();
+        .filter(name -> Names.isValidLogName(Partitions.getLogName(name))).toList();
   }
 
   /** Returns the newest manifest of each instance of a log. */
@@ -90,6 +93,14 @@ public final class ArchiveReader {
 
   private boolean hasNames(String directory) {
     return !awaitResult(store.listNames(directory, "", 1)).isEmpty();
+  }
+
+  /** Returns the instances from which the cluster {@code clusterId} has restored a log that it has not deleted. */
+  public List<Manifest> listRestoredSources(String logName, String clusterId) {
+    return listManifests(logName, (_, _) -> {}).stream()
+        .filter(manifest -> manifest.keys().isOfCluster(clusterId) && !manifest.deleted())
+        .flatMap(manifest -> findRestorePoint(manifest).stream()).map(RestorePoint::source).distinct()
+        .flatMap(source -> findManifest(source).stream()).toList();
   }
 
   /** Selects as an {@link InstanceSelector} does. {@code instance} may be empty. */

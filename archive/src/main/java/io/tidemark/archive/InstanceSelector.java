@@ -148,6 +148,8 @@ public final class InstanceSelector {
         .filter(source -> source.isOfCluster(manifest.keys().getClusterId()))
         .filter(source -> listAllManifests(source.logName()).stream()
             .noneMatch(other -> other.keys().equals(source) && hasSameSite(manifest, other)))
+        .filter(source -> Retirement.findRetirement(reader, source).stream()
+            .flatMap(retired -> retired.hostIds().stream()).noneMatch(manifest::isOfHost))
         .isPresent();
   }
 

@@ -17,8 +17,10 @@ import java.util.stream.Stream;
  * @param pointKey the pin of the retired instance on the one from which it was itself restored or forked
  * @param descriptor the one by which its entries are replayed; absent before format 4
  * @param floorOffset its last floor, below which it may have deleted objects
+ * @param hostIds those that wrote its last manifest; empty before format 4
  */
-public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> descriptor, long floorOffset) {
+public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> descriptor, long floorOffset,
+    List<Long> hostIds) {
   private static final Codec<Retirement> CODEC = Codec.of(Retirement.class);
 
   /** Returns whether an operator has retired the instance. */
@@ -44,6 +46,10 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
             instance -> ArchiveException
                 .recoverMissing(
                     SealedObjects.readValue(store, new ArchiveKeys(logName, instance).getRetirementKey(), CODEC))
+                // The damage of an unrelated instance must not stop the uploads of a fork.
+                .exceptionallyCompose(error -> ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(error))
                 .thenAccept(found -> found
                     .filter(retired -> retired.descriptor.filter(log -> log.firstOffset() == firstOffset).isPresent())
                     .ifPresent(retired -> highestOffset.accumulateAndGet(retired.floorOffset, Math::max)))))
@@ -64,7 +70,8 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
               .thenCompose(pin -> pin.isPresent() ? CompletableFuture.<Void>completedFuture(null)
                   : store.putObject(newKey, List.of(new byte[1])).thenCompose(
                       _ -> SealedObjects.putValue(store, keys.getRetirementKey(), CODEC,
-                          new Retirement(Optional.of(newKey), found.get().descriptor, found.get().floorOffset))))
+                          new Retirement(Optional.of(newKey), found.get().descriptor, found.get().floorOffset,
+                              found.get().hostIds))))
               .thenCompose(_ -> restorePins(store, source, forkPinKey));
         }).orElseGet(() -> CompletableFuture.completedFuture(null)));
   }
@@ -89,12 +96,13 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
    */
   public static void retireInstance(ArchiveReader reader, Manifest source) {
     storeRetirement(reader, source.keys(),
-        new Retirement(reader.findPinKey(source), Optional.of(source.descriptor()), source.floorOffset()));
+        new Retirement(reader.findPinKey(source), Optional.of(source.descriptor()), source.floorOffset(),
+            source.writer().stream().flatMap(writer -> writer.hostIdsByNodeId().values().stream()).toList()));
   }
 
   /** Like {@link #retireInstance}, without a readable manifest. Its own pin is then unknown, and stays. Blocks. */
   public static void retireDamagedInstance(ArchiveReader reader, ArchiveKeys keys) {
-    storeRetirement(reader, keys, new Retirement(Optional.empty(), Optional.empty(), 0));
+    storeRetirement(reader, keys, new Retirement(Optional.empty(), Optional.empty(), 0, List.of()));
   }
 
   private static void storeRetirement(ArchiveReader reader, ArchiveKeys keys, Retirement retirement) {

@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * All grants, tokens and quotas of a cluster. They show the revocations that the manifest of a log which no longer
@@ -21,6 +23,7 @@ public record SiteAccess(long timeMillis, ArchivedAccess access, ArchiveKeys wri
   static final String DIRECTORY = "@access/";
   private static final Codec<SiteAccess> CODEC = Codec.of(SiteAccess.class);
   private static final int MAX_LISTING_COUNT = 3;
+  private static final ArchiveKeys UNKNOWN_WRITER = new ArchiveKeys("", "");
 
   /** Stores this object, and deletes the earlier ones of {@code writer}, which no other instance may delete. */
   public CompletableFuture<Void> putAccess(ObjectStore store) {
@@ -35,7 +38,7 @@ public record SiteAccess(long timeMillis, ArchivedAccess access, ArchiveKeys wri
 
   /**
    * Returns the objects whose version no other exceeds, among those that {@code filter} accepts and {@code isIgnored}
-   * does not. One that cannot be read is returned without rights, since it may hold any revocation.
+   * does not. One that cannot be read is returned as {@link #isUnreadable}, and hides no other.
    */
   static List<SiteAccess> readLatest(ObjectStore store, String clusterId, String clusterUuid,
       Predicate<ArchiveKeys.Name> filter, Predicate<SiteAccess> isIgnored) {
@@ -62,7 +65,8 @@ public record SiteAccess(long timeMillis, ArchivedAccess access, ArchiveKeys wri
           isReplaced |= e.getKind() == ArchiveException.Kind.MISSING;
           latest.add(new SiteAccess(name.second(),
               new ArchivedAccess(List.of(), List.of(), List.of(), clusterUuid, name.first(), name.second()),
-              new ArchiveKeys("", "")));
+              UNKNOWN_WRITER));
+          continue;
         }
         maxChangeMillis = name.second();
       }
@@ -70,6 +74,29 @@ public record SiteAccess(long timeMillis, ArchivedAccess access, ArchiveKeys wri
         return latest;
       }
     }
+  }
+
+  /** Returns whether this stands for an unreadable object. It has no rights, since it may hold any revocation. */
+  boolean isUnreadable() {
+    return writer.equals(UNKNOWN_WRITER);
+  }
+
+  /** Reads the objects of all clusters, and passes each damaged one to {@code onDamage}. Blocks. */
+  static void verifyObjects(ObjectStore store, Consumer<ArchiveException> onDamage) {
+    listKeys(store, DIRECTORY).flatMap(cluster -> listKeys(store, cluster + "/"))
+        .flatMap(uuid -> listKeys(store, uuid + "/")).forEach(key -> {
+          try {
+            // A later version may have replaced it.
+            ArchiveReader.awaitResult(ArchiveException.recoverMissing(SealedObjects.readValue(store, key, CODEC)));
+          } catch (ArchiveException e) {
+            onDamage.accept(e.requireDamage());
+          }
+        });
+  }
+
+  private static Stream<String> listKeys(ObjectStore store, String directory) {
+    return ArchiveReader.awaitResult(store.listNames(directory, "", Integer.MAX_VALUE)).stream()
+        .map(name -> directory + name);
   }
 
   static boolean isWrittenBy(ArchiveKeys.Name name, ArchiveKeys writer) {

@@ -25,8 +25,8 @@ import java.util.stream.Stream;
 /** Gives a cluster the archived rights on restored logs, and reports each on standard error. It can be repeated. */
 final class AccessRestorer {
   private static final String NOT_CURRENT = "a later upload, or this cluster, no longer has it";
-  private static final String UNVERIFIED = "release 0.3.0 archived it before the cluster's last upload, so it may have "
-      + "been revoked since; to restore all such rights, repeat the command with --confirm-rights";
+  private static final String UNVERIFIED = "it may have been revoked, since the archive's latest rights are damaged or "
+      + "release 0.3.0 stored none; to restore all such rights, repeat the command with --confirm-rights";
   private static final String RESTORED_BEFORE = "it was revoked after an earlier restore";
 
   private final boolean confirmsRights;

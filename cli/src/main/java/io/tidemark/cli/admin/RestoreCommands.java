@@ -6,7 +6,6 @@ import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
-import io.tidemark.archive.Retirement;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
@@ -71,15 +70,18 @@ public final class RestoreCommands {
         description = "Replaces an archived log setting, such as max-bytes on smaller disks. Repeatable.")
     private List<String> assignments = new ArrayList<>();
 
-    @Option(names = "--confirm-rights", description = "Also restore the rights of which an archive of release 0.3.0 "
-        + "cannot show that they were still valid, even if their log has been restored already.")
+    @Option(names = "--confirm-rights", description = "Also restore the rights of which the archive cannot show that "
+        + "they were still valid, even if their log has been restored already.")
     boolean confirmsRights;
 
-    /** With --confirm-rights, returns the instances of release 0.3.0 from which {@code logName} was restored. */
-    final List<Manifest> listConfirmedSources(ArchiveReader reader, InstanceSelector selector, String logName) {
-      return Stream.of(logName, Partitions.formatName(logName, 0)).filter(_ -> confirmsRights)
-          .flatMap(name -> selector.listManifests(name).stream())
-          .filter(source -> source.access().clusterUuid().isEmpty() && Retirement.hasSuccessor(reader, source.keys()))
+    /** With --confirm-rights, returns the instances from which this cluster has restored {@code logName}. */
+    final List<Manifest> listConfirmedSources(TidemarkClient client, ArchiveReader reader, String logName) {
+      if (!confirmsRights) {
+        return List.of();
+      }
+      String clusterId = client.getAdmin().describeCluster().clusterId();
+      return Stream.of(logName, Partitions.formatName(logName, 0))
+          .flatMap(name -> reader.listRestoredSources(name, clusterId).stream())
           .sorted(Comparator.comparingLong(Manifest::timeMillis)).toList();
     }
 
@@ -186,7 +188,7 @@ public final class RestoreCommands {
       boolean exists = listExistingNames(client).contains(logName);
       archive.useArchive(reader -> {
         if (exists) {
-          List<Manifest> sources = listConfirmedSources(reader, archive.createSelector(reader), logName);
+          List<Manifest> sources = listConfirmedSources(client, reader, logName);
           if (sources.isEmpty()) {
             throw new CommandFailure(ErrorCode.LOG_EXISTS.name(),
                 "log '" + logName + "' exists; delete it, or restore into another cluster");
@@ -211,9 +213,8 @@ public final class RestoreCommands {
       archive.useArchive(reader -> {
         var damagedLogs = new DamagedLogs(getOutput());
         List<List<Manifest>> logs = selectLogs(client, reader, damagedLogs);
-        InstanceSelector selector = archive.createSelector(reader);
         Stream<Manifest> confirmed = listExistingNames(client).stream()
-            .flatMap(name -> listConfirmedSources(reader, selector, name).stream());
+            .flatMap(name -> listConfirmedSources(client, reader, name).stream());
         // A repetition skips the logs that exist, so their grants and tokens come first.
         new AccessRestorer(client, reader, getOutput(), confirmsRights)
             .restoreSiteAccess(Stream.concat(logs.stream().map(List::getFirst), confirmed).toList());

@@ -170,6 +170,7 @@ class AccessRestoreTest {
     }
 
     assertThat(selectAccess(List.of(stopped)).grants()).isEmpty();
+    assertThat(selectConfirmed(List.of(stopped)).grants()).containsExactly(EXACT);
   }
 
   @Test

@@ -38,6 +38,39 @@ class ArchiveAuditTest extends ArchiveScenario implements ArchiveAudit.Listener 
     assertThat(verifyLogs(createSelector())).containsExactly("damaged");
   }
 
+  @Test
+  void reportsDamagedRights() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+
+    cluster.getObjectStore().getObjects().put("@access/large/uuid/" + ArchiveKeys.formatName(1, 1), new byte[9]);
+
+    assertThat(verifyLogs(createSelector())).containsExactly("verified from 0", "damaged");
+  }
+
+  @Test
+  void reportsDamagedRestorePoint() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    awaitResult(deleteLog(log));
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+    appendAndArchive("b", 1);
+
+    cluster.getObjectStore().getObjects().get(listKeys("/restores/").getFirst())[20] ^= 1;
+
+    assertThat(verifyLogs(createSelector())).containsExactlyInAnyOrder("verified from 0", "damaged");
+  }
+
+  @Test
+  void readsNoDirectoryThatIsNotOfALog() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+
+    cluster.getObjectStore().getObjects().put("lost+found/1/manifests/" + ArchiveKeys.formatName(1, 1), new byte[9]);
+
+    assertThat(verifyLogs(createSelector())).containsExactly("verified from 0");
+  }
+
   private InstanceSelector createSelector() {
     return new InstanceSelector(createReader(), List.of());
   }

@@ -265,6 +265,37 @@ class ArchiveStoreFaultsTest extends ArchiveScenario {
     assertThatThrownBy(() -> readArchive("")).hasMessageContaining("SHA-256");
   }
 
+  @Test
+  void damagedRetirementOfAnotherInstanceStopsNoFork() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    backUpAllNodes();
+    appendAndArchive("discarded", 1);
+    cluster.getObjectStore().getObjects().put(LOG_NAME + "/drill-7-0/retired", new byte[9]);
+
+    restoreDisksAndReboot();
+    appendAndArchive("b", 1);
+
+    assertThat(readArchive("")).containsExactly("a0", "b0");
+  }
+
+  @Test
+  void logThatWasRestoredInPlaceTwiceIsOfOneSite() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    for (int count = 0; count < 2; count++) {
+      awaitResult(deleteLog(log));
+      Manifest source = createReader().selectManifest(LOG_NAME, "");
+      log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+      appendAndArchive("b", 1);
+
+      new InstanceSelector(createReader(), List.of()).requireOneSite(List.of(source));
+      Retirement.retireInstance(createReader(), source);
+    }
+
+    assertThat(readArchive("")).containsExactly("a0", "b0", "b0");
+  }
+
   private long getStoredBytes() {
     var raft = cluster.getNode(1).findReplica(log.logId()).orElseThrow().getRaft();
     return raft.getSegments().getLastStart().bytePosition() - raft.getSegments().getFirstStart().bytePosition();

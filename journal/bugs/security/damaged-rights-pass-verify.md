@@ -1,0 +1,15 @@
+# Damaged rights passed `archive verify`, and a restore called them revoked
+
+**Found by** an independent model-run test, on real processes.
+
+**Cause.** An unreadable object under `@access/` counts as a revocation of everything, but nothing reported it, and the
+tokens could not be brought back.
+
+**Fix.** `archive verify` reads those objects. A restore names the doubt, and `--confirm-rights` restores what the intact
+objects show. The tester's reading found three more gaps: `verify` skipped restore points, a `lost+found` was taken for a
+log, and a damaged `retired` object of any instance stopped the uploads of a fork.
+
+**Limit.** A damaged retirement of a fork's own source still stops it, since the pins that it released are unknown.
+
+**Test.** `ArchiveAuditTest`, `AccessRestoreTest.takesDamagedSiteObjectForRevocation`, and
+`ArchiveStoreFaultsTest.damagedRetirementOfAnotherInstanceStopsNoFork`.
