@@ -42,7 +42,6 @@ final class RetentionOperator implements Worker {
     if (offset <= publishedOffsetByKind.getOrDefault(kind, 0L)) {
       return;
     }
-    publishedOffsetByKind.put(kind, offset);
     byte[] content = new byte[client.random.nextInt(MIN_SNAPSHOT_BYTES, maxSnapshotBytes)];
     client.random.nextBytes(content);
     AtomicLong snapshotId = new AtomicLong(-1);
@@ -51,5 +50,7 @@ final class RetentionOperator implements Worker {
             .set(client.client.getSnapshots().publishSnapshot(client.logName, offset, kind, content).snapshotId()),
         (time, outcome) -> new Event.SnapshotPublish(time,
             new Event.Snapshot(snapshotId.get(), kind, offset, Digests.digestSnapshot(content)), outcome));
+    // A failed publication is repeated at the same offset, since a full log gets no later one.
+    publishedOffsetByKind.put(kind, offset);
   }
 }
