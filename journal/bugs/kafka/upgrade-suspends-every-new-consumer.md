@@ -2,8 +2,10 @@
 
 **Found by** an independent model-run test of the fixes of format 4. A log had 1,024 unregistered names under release 0.3.0. After the upgrade, commits with `assign` got error 44 for names that were never used.
 
-**Cause.** Format 3 left no trace of the names that it forgot, so the raise of the format sets every bit of `ForgottenNames`, for good.
+**Cause.** The state of format 3 has no trace of the names that it forgot, so the raise of the format set every bit of `ForgottenNames`, for good.
 
-**Open.** The fix that caused it was kept, since the stale commit that it refuses skips records. `consumer resume` ends each suspension. An operator's confirmation for the whole log would end it once.
+**Fix.** Each unregistration has a decision record. Before the first registration in such a log, the leader reads those (`NameRecall`), and commits their names in a second `RaiseFormat`. Every name matches only until then.
 
-**Test.** `PreconditionsTest.registrationOfForgottenNameSuspendsKafkaCommits`.
+**Cost.** That registration is retried until the pages are read. A name whose page has expired or is unreadable stays forgotten, as in release 0.3.0.
+
+**Test.** `ForgottenNamesTest`, `PreconditionsTest.registrationOfForgottenNameSuspendsKafkaCommits`.

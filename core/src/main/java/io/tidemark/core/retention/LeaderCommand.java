@@ -76,10 +76,19 @@ public sealed interface LeaderCommand {
    *
    * @param resumedSuspensionId if it is not 0, the entry stands for a {@code ResumeKafkaReads}, which releases before
    *        0.4.0 cannot decode. It then raises nothing, so they ignore it
+   * @param forgottenNameWords the bits of {@link ForgottenNames}, with which the leader repeats the command for a log
+   *        that awaits them
    */
   @WireTag(8)
   record RaiseFormat(int formatVersion, Optional<PossibleRestore> restore,
-      Optional<KafkaReadSuspension> kafkaReadSuspension, long resumedSuspensionId) implements LeaderCommand {
+      Optional<KafkaReadSuspension> kafkaReadSuspension, long resumedSuspensionId,
+      Optional<List<Long>> forgottenNameWords) implements LeaderCommand {
+    /** Has no names. */
+    public RaiseFormat(int formatVersion, Optional<PossibleRestore> restore,
+        Optional<KafkaReadSuspension> kafkaReadSuspension, long resumedSuspensionId) {
+      this(formatVersion, restore, kafkaReadSuspension, resumedSuspensionId, Optional.empty());
+    }
+
     /** Names no restore. */
     public RaiseFormat(int formatVersion) {
       this(formatVersion, Optional.empty(), Optional.empty(), 0);

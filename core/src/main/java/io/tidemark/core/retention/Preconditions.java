@@ -1,9 +1,11 @@
 package io.tidemark.core.retention;
 
+import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.EntryHeader;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.ShardNames;
+import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -26,35 +28,32 @@ import org.jspecify.annotations.Nullable;
  * them. The state is replicated, and the rules apply from format 3 on.
  */
 public final class Preconditions {
+  private static final Codec<LeaderCommand> COMMAND_CODEC = Codec.of(LeaderCommand.class);
+
   /**
    * The stored form.
    *
    * @param rewindEndOffsets by consumer, the end of the log at its last rewind, until its checkpoint has reached that.
    *        Only below it can a reader from before the rewind skip records
-   * @param forgottenNameWords the bits of {@link ForgottenNames}
    * @param openingEndOffsets like {@code rewindEndOffsets}, for the openings before format 3, any of which may have
    *        followed a rewind
    */
-  public record Image(long settingsEpoch, Map<String, Long> rewindEndOffsets, List<Long> forgottenNameWords,
-      Map<String, Long> openingEndOffsets) {
-    public static final Image EMPTY = new Image(0, Map.of(), List.of(), Map.of());
+  public record Image(long settingsEpoch, Map<String, Long> rewindEndOffsets, Map<String, Long> openingEndOffsets) {
+    public static final Image EMPTY = new Image(0, Map.of(), Map.of());
   }
 
   private final SortedMap<String, Long> rewindEndOffsets;
   private final Map<String, Long> openingEndOffsets;
-  private final ForgottenNames forgottenNames;
   private long settingsEpoch;
 
   public Preconditions(Image image) {
     settingsEpoch = image.settingsEpoch();
     rewindEndOffsets = new TreeMap<>(image.rewindEndOffsets());
-    forgottenNames = new ForgottenNames(image.forgottenNameWords());
     openingEndOffsets = new TreeMap<>(image.openingEndOffsets());
   }
 
   public Image createImage() {
-    return new Image(settingsEpoch, new TreeMap<>(rewindEndOffsets), forgottenNames.listWords(),
-        new TreeMap<>(openingEndOffsets));
+    return new Image(settingsEpoch, new TreeMap<>(rewindEndOffsets), new TreeMap<>(openingEndOffsets));
   }
 
   public long getSettingsEpoch() {
@@ -70,18 +69,29 @@ public final class Preconditions {
         .mapToLong(Map.Entry::getValue).max().orElse(0);
   }
 
-  /** Follows each leader command, which may have raised the format from {@code previousFormat}. */
-  public void applyFormatChange(RetentionState retention, int previousFormat) {
+  /**
+   * Follows each leader command, which may have raised the format from {@code previousFormat}.
+   *
+   * @param format3Offset the end of the log when it got format 3; no earlier rewind has a higher one
+   */
+  public void applyFormatChange(RetentionState retention, ByteBuf command, int previousFormat, long format3Offset) {
     RetentionData data = retention.getData();
     if (previousFormat < FormatVersion.V4 && mayForgetName(data)) {
-      forgottenNames.addAllNames();
+      data.forgottenNames.startRecall();
     }
-    if (previousFormat < FormatVersion.V3 && data.formatVersion >= FormatVersion.V4) {
-      data.consumers.values().stream()
-          .filter(consumer -> consumer.isRegistered() && consumer.getOwnership().holder() == Ownership.Holder.INSTANCE
-              && consumer.getCheckpointOffset() < consumer.getOwnership().takeoverEndOffset())
-          .forEach(
-              consumer -> openingEndOffsets.put(consumer.name(), consumer.getOwnership().takeoverEndOffset()));
+    if (data.forgottenNames.awaitsRecall()
+        && COMMAND_CODEC.decode(command.duplicate()) instanceof LeaderCommand.RaiseFormat raise) {
+      raise.forgottenNameWords().ifPresent(data.forgottenNames::addRecalledNames);
+    }
+    if (previousFormat < FormatVersion.V4 && data.formatVersion >= FormatVersion.V4) {
+      for (ConsumerRecord consumer : data.consumers.values()) {
+        Ownership ownership = consumer.getOwnership();
+        long endOffset = Math.min(ownership.takeoverEndOffset(), format3Offset);
+        if (consumer.isRegistered() && ownership.holder() != Ownership.Holder.NONE
+            && consumer.getCheckpointOffset() < endOffset) {
+          openingEndOffsets.put(consumer.name(), endOffset);
+        }
+      }
     }
   }
 
@@ -171,11 +181,11 @@ public final class Preconditions {
       }
     }
     if (command instanceof ConsumerCommand.UnregisterConsumer && mayForgetName(data)) {
-      forgottenNames.addName(data.unregisteredNames.getFirst());
+      data.forgottenNames.addName(data.unregisteredNames.getFirst());
     }
     // The registration takes the name from that list again, and so counts as a rewind.
     boolean isRecalled = command instanceof ConsumerCommand.RegisterConsumer && previous == null
-        && forgottenNames.mayContain(name) && data.unregisteredNames.add(name);
+        && data.forgottenNames.mayContain(name) && data.unregisteredNames.add(name);
     Response response = retention.applyCommand(entry, request.actor(), command);
     if (isRecalled) {
       data.unregisteredNames.remove(name);

@@ -46,7 +46,8 @@ final class RetentionData {
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
       long extraUploadBytes, boolean unusedFlag, long epochBase, Optional<ArchiveState> archive,
       Optional<PendingRestore> pendingRestore, ConsumerDeclarations.Image declarations,
-      Optional<KafkaReads.Image> kafkaReads, List<Long> formerLogIds, List<ArchiveEndMark> endMarks) {}
+      Optional<KafkaReads.Image> kafkaReads, List<Long> formerLogIds, List<ArchiveEndMark> endMarks,
+      Optional<ForgottenNames.Image> forgottenNames) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -61,6 +62,7 @@ final class RetentionData {
   final SequencedSet<Long> abortedUploadIds;
   /** The marks that their stores may lack, oldest first; empty before format 4. */
   final SequencedSet<ArchiveEndMark> endMarks;
+  final ForgottenNames forgottenNames = new ForgottenNames();
   final ConsumerDeclarations declarations;
   final KafkaReads kafkaReads;
   final SnapshotCatalog snapshots;
@@ -105,6 +107,7 @@ final class RetentionData {
     unregisteredNames = new LinkedHashSet<>(image.unregisteredNames());
     restoredEndOffsetsByName = new TreeMap<>(image.restoredEndOffsetsByName());
     abortedUploadIds = new LinkedHashSet<>(image.abortedUploadIds());
+    image.forgottenNames().ifPresent(forgottenNames::restoreImage);
     floorOffset = image.floorOffset();
     archive = image.archive();
     pendingRestore = image.pendingRestore();
@@ -129,7 +132,8 @@ final class RetentionData {
             FormatVersion.V1, 0, List.of(), List.of(), Map.of(), 0, false, 0,
             Optional.of(ArchiveState.createEmpty(0, descriptor.firstOffset()))
                 .filter(_ -> !descriptor.initialSettings().archiveUri().isEmpty()),
-            Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty(), List.of(), List.of()));
+            Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty(), List.of(), List.of(),
+            Optional.empty()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -141,7 +145,8 @@ final class RetentionData {
         originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
         new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore,
-        declarations.createImage(), kafkaReads.createImage(), formerLogIds, List.copyOf(endMarks));
+        declarations.createImage(), kafkaReads.createImage(), formerLogIds, List.copyOf(endMarks),
+        forgottenNames.createImage());
     return () -> CODEC.encode(image);
   }
 

@@ -207,7 +207,8 @@ public final class LogState implements StateMachine {
         long archivedOffset = getArchivedOffset();
         int previousFormat = retention.getFormatVersion();
         Response result = retention.applyLeaderCommand(entry.header(), entry.slicePayload());
-        preconditions.applyFormatChange(retention, previousFormat);
+        preconditions.applyFormatChange(retention, entry.slicePayload(), previousFormat,
+            times == null ? Long.MAX_VALUE : times.timestamps().getFirstOffset());
         if (previousFormat < FormatVersion.V4 && retention.getFormatVersion() >= FormatVersion.V4) {
           history.applyUpgrade(entry.header().firstOffset());
         }

@@ -3,8 +3,8 @@ package io.tidemark.core.retention;
 import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.ANY_EPOCH;
 import static io.tidemark.protocol.message.ConsumerCommand.Checkpoint.UNKNOWN_EPOCH;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.state.HistoryCheck;
 import io.tidemark.core.state.LeaderEpochIndex;
@@ -31,6 +31,7 @@ class PreconditionsTest {
 
   private final RetentionFixture log = RetentionFixture.createWithPositionPolicy();
   private Preconditions.Image image = Preconditions.Image.EMPTY;
+  private long format3Offset;
 
   @Test
   void checkpointAfterARewindNeedsAnEpochOrForceUntilTheConsumerHasCaughtUp() {
@@ -107,18 +108,38 @@ class PreconditionsTest {
     assertThat(moveCheckpoint(100, getReadEpoch())).isEqualTo(Response.DONE);
   }
 
-  /** A known issue: only a change from format 2 directly to format 4 protects such a consumer. */
   @Test
-  void expectedToFailRefusesOutdatedCheckpointAfterRewindInFormat2AndUpgradeThroughFormat3() {
+  void refusesOutdatedCheckpointAfterRewindInFormat2AndUpgradeThroughFormat3() {
     startLog(FormatVersion.V2);
     applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
     applyCommand(new ConsumerCommand.OpenConsumer("audit"));
     raiseFormat(FormatVersion.V3);
     raiseFormat(FormatVersion.CURRENT);
 
-    Response response = moveCheckpoint(100, 0);
+    assertFenced(moveCheckpoint(100, 0));
+  }
 
-    assertThatThrownBy(() -> assertThat(response).isNotEqualTo(Response.DONE)).isInstanceOf(AssertionError.class);
+  @Test
+  void upgradeFencesNoConsumerOfALogThatBeganWithFormat3() {
+    raiseFormat(FormatVersion.V3);
+    startLog(FormatVersion.V3);
+    applyCommand(new ConsumerCommand.OpenConsumer("audit"));
+    raiseFormat(FormatVersion.CURRENT);
+
+    assertThat(moveCheckpoint(100, 0)).isEqualTo(Response.DONE);
+  }
+
+  /** A known issue: release 0.2.0 sends no history with an offset, so the log cannot tell which records it has read. */
+  @Test
+  void expectedToFailAcceptsTheRegistrationOfAProjectionOfRelease020AboveARestore() {
+    startLog(FormatVersion.V4);
+    applyCommand(new ConsumerCommand.EvictConsumer("audit", "test"));
+    var registration =
+        new LogRequest.Control(2, 0, "tester", new ConsumerCommand.RegisterConsumer("audit", 80, true, "", ""));
+
+    assertThat(
+        new HistoryCheck(new LeaderEpochIndex(List.of(), Optional.of(60L)), log.state, 100, registration).findFailure())
+        .map(Failure::code).contains(ErrorCode.HISTORY_DIVERGED);
   }
 
   @Test
@@ -167,13 +188,15 @@ class PreconditionsTest {
     startLog(forgettingFormat);
     forgetAudit();
     raiseFormat(FormatVersion.V4);
+    assertThat(ForgottenNames.needsRecall(log.state, FormatVersion.V4)).isEqualTo(forgettingFormat == FormatVersion.V3);
+    var recalledNames = new ForgottenNames();
+    recalledNames.addName("audit");
+    applyLeaderCommand(recalledNames.createRecallCommand());
     applyCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     applyCommand(new ConsumerCommand.RegisterConsumer("unused", 0, false, "", ""));
 
     assertThat(ConsumerCommands.requireRegistered(log.state.getData(), "audit").kafkaSuspension()).isPresent();
-    // Format 3 has left no trace of the names that it forgot.
-    assertThat(ConsumerCommands.requireRegistered(log.state.getData(), "unused").kafkaSuspension().isPresent())
-        .isEqualTo(forgettingFormat == FormatVersion.V3);
+    assertThat(ConsumerCommands.requireRegistered(log.state.getData(), "unused").kafkaSuspension()).isEmpty();
   }
 
   @Test
@@ -204,10 +227,18 @@ class PreconditionsTest {
   }
 
   private void raiseFormat(int formatVersion) {
+    applyLeaderCommand(log.state.createFormatCommand(formatVersion));
+  }
+
+  private void applyLeaderCommand(LeaderCommand command) {
     int previousFormat = log.state.getFormatVersion();
-    log.applyLeaderCommand(log.state.createFormatCommand(formatVersion));
+    if (previousFormat < FormatVersion.V3) {
+      format3Offset = log.getExtent().getEndOffset();
+    }
+    log.applyLeaderCommand(command);
     var preconditions = new Preconditions(image);
-    preconditions.applyFormatChange(log.state, previousFormat);
+    preconditions.applyFormatChange(log.state, Unpooled.wrappedBuffer(RetentionState.encodeLeaderCommand(command)),
+        previousFormat, format3Offset);
     image = preconditions.createImage();
   }
 

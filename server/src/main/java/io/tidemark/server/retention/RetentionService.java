@@ -52,6 +52,7 @@ public final class RetentionService implements ReplicaService {
   private final BlobScrubber scrubber;
   private final BlobReads blobReads;
   private final DecisionQueries decisions;
+  private final NameRecall nameRecall;
   private long spareCheckNanos;
   private boolean inputsChanged;
 
@@ -68,6 +69,7 @@ public final class RetentionService implements ReplicaService {
     scrubber = new BlobScrubber(replica, reconciler);
     blobReads = new BlobReads(replica, verifier, reconciler, pacer);
     decisions = new DecisionQueries(replica, verifier, reconciler);
+    nameRecall = new NameRecall(replica, decisions);
     verifier.startLoading(reconciler::reportDamage);
     reconciler.writeDuePage();
     spareCheckNanos = replica.getNanoTime();
@@ -79,7 +81,7 @@ public final class RetentionService implements ReplicaService {
       case LogRequest.Control control -> {
         return control.command() instanceof SnapshotCommand.AbortSnapshot abort
             && uploads.refuseOtherUser(abort.snapshotId(), control.actor(), responder)
-            || planner.interceptCommand(control, responder);
+            || nameRecall.deferRegistration(control, responder) || planner.interceptCommand(control, responder);
       }
       case LogRequest.Inspect inspect when inspect.query() instanceof Query.RetentionQuery query ->
           answerQuery(query, responder);
