@@ -121,8 +121,7 @@ final class PartitionCommands {
     Queue<Response.LogLocation> changed = new ConcurrentLinkedQueue<>();
     boolean isDeclared = false;
     try {
-      registerEvicted(registration, changed);
-      commitEach(List.of(first), registration, Set.of(ErrorCode.CONSUMER_EXISTS), changed);
+      registerFirstAndEvicted(registration, changed);
       if (isMissing && changed.isEmpty() && registration.shardCount() == 0) {
         // An earlier registration may have been for partition 0 alone.
         client.commitCommand(first, new ConsumerCommand.DeclareConsumer(name), Response.Done.class);
@@ -141,10 +140,17 @@ final class PartitionCommands {
   }
 
   /** The floor and the end move while a request is delayed, so its token must name each eviction that it undoes. */
-  private void registerEvicted(ConsumerCommand.RegisterConsumer registration, Queue<Response.LogLocation> changed) {
-    findCheckedToken().filter(unused -> registration.fromOffset() < 0)
-        .ifPresent(token -> commitUnlessChanged(queryStates(registration.name()).verifyEvictions(token), registration,
-            Set.of(ErrorCode.CONSUMER_EXISTS), changed));
+  private void registerFirstAndEvicted(ConsumerCommand.RegisterConsumer registration,
+      Queue<Response.LogLocation> changed) {
+    Set<ErrorCode> unchangedCodes = Set.of(ErrorCode.CONSUMER_EXISTS);
+    Optional<PositionToken> token = findCheckedToken().filter(unused -> registration.fromOffset() < 0);
+    List<PartitionStates.State> evicted =
+        token.map(found -> queryStates(registration.name()).verifyEvictions(found)).orElse(List.of());
+    // Before format 4, a repetition is verified by the epoch of partition 0, which therefore changes last.
+    boolean hasDigests = token.filter(found -> !found.getPartitionDigests().isEmpty()).isPresent();
+    commitUnlessChanged(hasDigests ? List.of() : evicted, registration, unchangedCodes, changed);
+    commitEach(List.of(first), registration, unchangedCodes, changed);
+    commitUnlessChanged(hasDigests ? evicted : List.of(), registration, unchangedCodes, changed);
   }
 
   void unregisterConsumer(String name) {

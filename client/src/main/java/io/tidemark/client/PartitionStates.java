@@ -43,11 +43,10 @@ record PartitionStates(String consumerName, List<PartitionStates.State> states) 
                     Failures.castResponse(response, ConsumerResponse.StartPoint.class))))));
   }
 
-  /** Returns the {@code token} of partition 0, with the digests of the later partitions if any of them needs one. */
+  /** Returns the {@code token} of partition 0, with the digests of all partitions if a later one needs that. */
   PositionToken extendToken(PositionToken token) {
-    List<State> later = states.subList(1, states.size());
-    return later.stream().noneMatch(State::isChanged) ? token
-        : token.withPartitionDigests(later.stream().map(state -> state.computeDigest(state.getEvictionId())).toList());
+    return states.stream().skip(1).noneMatch(State::isChanged) ? token
+        : token.withPartitionDigests(states.stream().map(state -> state.computeDigest(state.getEvictionId())).toList());
   }
 
   /**
@@ -77,8 +76,8 @@ record PartitionStates(String consumerName, List<PartitionStates.State> states) 
 
   private boolean isNamed(State state, PositionToken token, long evictionId) {
     List<Integer> digests = token.getPartitionDigests();
-    if (state.index() > 0 && digests.size() == states.size() - 1) {
-      return digests.get(state.index() - 1) == state.computeDigest(evictionId);
+    if (digests.size() == states.size()) {
+      return digests.get(state.index()) == state.computeDigest(evictionId);
     }
     if (state.index() > 0 && state.start().changes().isPresent()) {
       return token.getConsumerEpoch() != 0 && evictionId == 0 && !state.start().changes().get().isTakenOver();

@@ -89,7 +89,7 @@ public final class PositionToken {
     return precondition;
   }
 
-  /** Returns the digest of {@link PartitionStates} for each partition after the first, or none. */
+  /** Returns the digest of {@link PartitionStates} for each partition, or none. */
   List<Integer> getPartitionDigests() {
     return partitionDigests;
   }

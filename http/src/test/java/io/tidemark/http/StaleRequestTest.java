@@ -43,7 +43,7 @@ class StaleRequestTest {
 
   @Test
   void acceptsATokenWithTheDigestsOfTheMostPartitions() {
-    String digests = Base64.getUrlEncoder().withoutPadding().encodeToString(new byte[4095 * Integer.BYTES]);
+    String digests = Base64.getUrlEncoder().withoutPadding().encodeToString(new byte[4096 * Integer.BYTES]);
 
     api.send("DELETE", consumer + "?position_token=" + api.getPositionToken(logName, "audit") + "-p" + digests, "")
         .assertSuccess();
