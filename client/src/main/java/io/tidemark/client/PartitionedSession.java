@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
@@ -53,8 +54,10 @@ public final class PartitionedSession implements AutoCloseable {
         (long) ThreadLocalRandom.current().nextInt(writers.length) * client.async.getOptions().getBatchBytes();
     if (!sessionName.isEmpty()) {
       // The previous holder must be fenced everywhere before the last numbers are exact.
-      client.await(ConcurrentCalls.callEach(IntStream.range(0, writers.length).boxed().toList(),
-          partition -> getWriter(partition).getOpened()));
+      List<AsyncSession> sessions = new NamedSessions(client, sessionName)
+          .openSessions(client.await(ConcurrentCalls.callEach(IntStream.range(0, writers.length).boxed().toList(),
+              partition -> client.async.resolvePartition(first, partition, client.timeout))));
+      Arrays.setAll(writers, partition -> new PartitionWriter(sessions.get(partition)));
     }
   }
 
@@ -191,7 +194,7 @@ public final class PartitionedSession implements AutoCloseable {
   private synchronized PartitionWriter getWriter(int partition) {
     PartitionWriter writer = writers[partition];
     if (writer == null) {
-      writer = new PartitionWriter(client.async, first, partition, sessionName);
+      writer = new PartitionWriter(client.async, first, partition);
       writers[partition] = writer;
     }
     return writer;

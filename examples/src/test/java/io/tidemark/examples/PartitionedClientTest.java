@@ -17,6 +17,7 @@ import io.tidemark.client.PositionToken;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.client.TidemarkAdmin;
 import io.tidemark.client.TidemarkClient;
+import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Partitions;
@@ -32,10 +33,12 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -90,6 +93,41 @@ class PartitionedClientTest {
     previous.append(2, NewRecord.of(null, null));
     assertThatThrownBy(previous::close).isInstanceOfSatisfying(AppendException.class,
         error -> assertThat(error.getCode()).isEqualTo(ErrorCode.SESSION_FENCED));
+  }
+
+  @Test
+  void exactlyOneOfTwoConcurrentOpeningsHoldsANamedSession() {
+    cluster.admin.createPartitionedLog("raced", PARTITION_COUNT, SETTINGS);
+    try (TidemarkClient other = TidemarkClient.connect(cluster.bootstrap)) {
+      for (int round = 0; round < 30; round++) {
+        String name = "outbox-" + round;
+        List<Optional<PartitionedSession>> sessions = PartitionTasks.runAll(2,
+            index -> openUnlessFenced(index == 0 ? cluster.client : other, "raced", name));
+
+        assertThat(sessions.stream().flatMap(Optional::stream).map(PartitionedClientTest::countWritablePartitions)
+            .filter(count -> count > 0).toList()).containsExactly((long) PARTITION_COUNT);
+      }
+    }
+  }
+
+  private static Optional<PartitionedSession> openUnlessFenced(TidemarkClient client, String logName, String name) {
+    try {
+      return Optional.of(client.openPartitionedSession(logName, name));
+    } catch (TidemarkException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.SESSION_FENCED);
+      return Optional.empty();
+    }
+  }
+
+  private static long countWritablePartitions(PartitionedSession session) {
+    List<CompletableFuture<PartitionOffset>> appends = IntStream.range(0, PARTITION_COUNT)
+        .mapToObj(number -> session.append(number, NewRecord.of(null, null))).toList();
+    try {
+      session.close();
+    } catch (AppendException e) {
+      assertThat(e.getCode()).isEqualTo(ErrorCode.SESSION_FENCED);
+    }
+    return appends.stream().filter(append -> append.handle((offset, error) -> error == null).join()).count();
   }
 
   @Test
@@ -310,6 +348,16 @@ class PartitionedClientTest {
     assertThatThrownBy(() -> conditional.registerConsumer("twice", ConsumerRegistration.fromEnd("billing")))
         .hasMessageContaining("is evicted in partition 'twice:2'");
     assertThat(cluster.admin.listConsumers("twice:1").get(0).state()).isEqualTo(ConsumerInfo.State.EVICTED);
+  }
+
+  @Test
+  void repeatedRegistrationSparesALaterEvictionInPartitionZero() {
+    TidemarkAdmin conditional = createConditionalAdmin("delayed", List.of(1));
+    conditional.registerConsumer("delayed", ConsumerRegistration.fromEnd("billing"));
+    cluster.admin.evictConsumer("delayed:0", "billing", "test");
+
+    assertThatThrownBy(() -> conditional.registerConsumer("delayed", ConsumerRegistration.fromEnd("billing")))
+        .hasMessageContaining("is evicted in partition 'delayed:0'");
   }
 
   @Test

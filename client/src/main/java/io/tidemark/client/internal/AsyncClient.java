@@ -218,7 +218,13 @@ public final class AsyncClient implements AutoCloseable {
 
   /** Opens an anonymous session if {@code name} is empty, and otherwise fences the name's previous holder. */
   public CompletableFuture<AsyncSession> openSession(Response.LogLocation location, String name, Duration timeout) {
-    LeaderCall call = createCommandCall(location, new SessionCommand.OpenSession(name), timeout);
+    return openSession(location, name, Optional.empty(), timeout);
+  }
+
+  /** Like {@link #openSession(Response.LogLocation, String, Duration)}, if {@code precondition} holds. */
+  public CompletableFuture<AsyncSession> openSession(Response.LogLocation location, String name,
+      Optional<Precondition> precondition, Duration timeout) {
+    LeaderCall call = createCommandCall(location, new SessionCommand.OpenSession(name), precondition, timeout);
     CompletableFuture<AsyncSession> result = call.getResult().thenApply(response -> {
       AsyncSession session = new AsyncSession(this, location,
           Failures.castResponse(response, SessionResponse.SessionOpened.class));

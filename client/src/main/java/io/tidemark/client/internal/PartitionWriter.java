@@ -24,13 +24,17 @@ public final class PartitionWriter {
   private @Nullable AsyncSession session;
   private @Nullable AppendException failure;
 
-  /** Starts to open a session on a partition of the log whose partition 0 is {@code first}. */
-  public PartitionWriter(AsyncClient client, Response.LogLocation first, int partition, String sessionName) {
-    Duration timeout = sessionName.isEmpty()
-        ? client.getOptions().getAppendTimeout()
-        : client.getOptions().getRequestTimeout();
+  /** Starts to open an anonymous session on a partition of the log whose partition 0 is {@code first}. */
+  public PartitionWriter(AsyncClient client, Response.LogLocation first, int partition) {
+    Duration timeout = client.getOptions().getAppendTimeout();
     opened = client.resolvePartition(first, partition, timeout)
-        .thenCompose(location -> client.openSession(location, sessionName, timeout)).whenComplete(this::drainQueue);
+        .thenCompose(location -> client.openSession(location, "", timeout)).whenComplete(this::drainQueue);
+  }
+
+  /** Writes through a session that is open already. */
+  public PartitionWriter(AsyncSession session) {
+    this.session = session;
+    opened = CompletableFuture.completedFuture(session);
   }
 
   /** Completes once the session is open and has taken the queued records. */

@@ -433,6 +433,7 @@ final class Sequencer {
           .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()))
           .or(() -> state.getRetention().checkOverrun(raft.getSegments(), leader.getTail().bytePosition())
               .filter(_ -> sessions.isFailingDeletion(request.command())))
+          .or(() -> sessions.checkOpening(request))
           .or(() -> stateMemory.admitCommand(request, control.getSize(), raft.getMembership().voters().size()));
       if (answer.isPresent()) {
         refuse(control, addLeaderEpochId(request, answer.get()));

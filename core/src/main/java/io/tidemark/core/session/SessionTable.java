@@ -153,6 +153,16 @@ public final class SessionTable {
     return session == null || delete.sessionId() != 0 && delete.sessionId() != session.getSessionId();
   }
 
+  /** Refuses an opening if another has taken its name since the index in its precondition. Only the leader checks. */
+  public Optional<Failure> checkOpening(LogRequest.Control request) {
+    Session current = request.command() instanceof SessionCommand.OpenSession(String name) ? sessionsByName.get(name)
+        : null;
+    return current == null || current.getToken() == request.token() ? Optional.empty()
+        : request.precondition().filter(precondition -> current.getSessionId() >= precondition.consumerEpoch())
+            .map(_ -> Failure.of(ErrorCode.SESSION_FENCED,
+                "another producer has opened the session's name during this opening; stop one of them"));
+  }
+
   /** Returns the answer to a batch that must not be stored, or null if it is the next one of its session. */
   public @Nullable Response checkBatch(LogRequest.Append append) {
     return checkBatch(append, ProducerHeader.UNKNOWN);

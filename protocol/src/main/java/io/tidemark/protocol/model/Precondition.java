@@ -7,7 +7,8 @@ import java.util.Optional;
  * changed.
  *
  * @param leaderEpochId the id with which the records below the command's offset were read, or 0
- * @param consumerEpoch the read epoch or the instance's epoch of the command's consumer, or 0
+ * @param consumerEpoch the read epoch or the instance's epoch of the command's consumer, or 0. For the opening of
+ *        a session, the index from which no other may have opened its name
  * @param settingsEpoch see {@link LogVersion}
  * @param isForced whether the command applies to whatever state the log has
  */

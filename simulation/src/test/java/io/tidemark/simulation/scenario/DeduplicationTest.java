@@ -8,15 +8,18 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
+import io.tidemark.protocol.model.Precondition;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -24,6 +27,21 @@ import org.junit.jupiter.api.Test;
 
 class DeduplicationTest extends Scenario {
   private static final int MAX_ANONYMOUS_SESSIONS = 4096;
+
+  @Test
+  void delayedOpeningSparesASessionThatWasOpenedAfterItsIndex() {
+    commitCommand(new SessionCommand.OpenSession("outbox"));
+    long nextIndex = getCommittedLog().getCommitIndex() + 1;
+    List<CompletableFuture<Response>> openings = LongStream.of(1001, 1002)
+        .mapToObj(token -> sendRequest(nodeA,
+            new LogRequest.Control(logId, token, "producer", new SessionCommand.OpenSession("outbox"), nextIndex)
+                .withPrecondition(Optional.of(Precondition.ofConsumerEpoch(nextIndex)))))
+        .toList();
+
+    assertThat(openings.stream().map(cluster::awaitResult)
+        .map(response -> response instanceof Failure failure ? failure.code().name() : "OK"))
+        .containsExactlyInAnyOrder("OK", "SESSION_FENCED");
+  }
 
   @Test
   void returnsOriginalOffsetsWhenFullWindowIsRetriedOnNewLeader() {
