@@ -25,3 +25,7 @@ now runs that command, but only if some voters and not all had written since the
 | The pin of a restore that is killed before it creates its log | Expiring a pin that no founder has claimed, with a mark from each side | Nodes of 0.3.0 claim nothing, and a log whose nodes stay down would lose its records. That risks a loss to free space |
 | A power loss that erases every marker forks the log | Addresses or paths as the identity of a host | A copy on an isolated network has the same. Continuing the instance could delete the original's objects |
 | No cut frees a store that is completely full | Deleting below the floor before the cut's entry is archived | The archived state then lacks both those records and the snapshot that replaces them |
+| The same pin | Letting the repeated restore remove the earlier pins of its target cluster | A copy of that cluster has the same identity, and its restored log may have yet to upload |
+| A missing newest object stops the uploads | Uploading it again from the disks if the store has the last committed manifest. An earlier [attempt](../bugs/archive/damaged-last-object-stops-uploads.md) was undone | A copy in progress can have that manifest without its objects. The log would then continue in the copy, and the real store would lack records that the disks delete |
+
+Only the undone attempt was built. `ArchiveStoreFaultsTest` runs the remedy of each issue.

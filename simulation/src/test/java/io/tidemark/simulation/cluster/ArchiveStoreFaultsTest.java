@@ -10,8 +10,8 @@ import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.protocol.Partitions;
-import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.PolicyCommand;
+import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -103,17 +103,15 @@ class ArchiveStoreFaultsTest extends ArchiveScenario {
     appendAndArchive("a", 1);
     cluster.getObjectStore().refuseRequests((_, _) -> true);
 
-    boolean isRefused = false;
-    for (int count = 0; count < 400 && !isRefused; count++) {
-      CompletableFuture<?> commands = CompletableFuture.allOf(IntStream.range(0, 50)
-          .mapToObj(_ -> cluster.client.commitCommand(log,
-              new ConsumerCommand.RegisterConsumer("c".repeat(100), 0, false, "o".repeat(200), "")))
-          .toArray(CompletableFuture[]::new));
-      cluster.runUntil("the commands", commands::isDone);
-      isRefused = commands.isCompletedExceptionally();
-      assertThat(getStoredBytes()).isLessThan(2 << 20);
-    }
-    assertThat(isRefused).isTrue();
+    assertThatThrownBy(() -> {
+      while (getStoredBytes() < 2 << 20) {
+        awaitResult(CompletableFuture.allOf(IntStream.range(0, 20)
+            .mapToObj(_ -> cluster.client.commitCommand(log,
+                new SessionCommand.OpenSession("s".repeat(100))))
+            .toArray(CompletableFuture[]::new)));
+        cluster.runFor(Duration.ofMillis(200));
+      }
+    }).hasMessageContaining("accepts only commands that can free space");
 
     cluster.getObjectStore().refuseRequests((_, _) -> false);
     cluster.runFor(TIMEOUT);

@@ -199,6 +199,20 @@ class ArchiveUploadTest extends ArchiveScenario {
     assertThat(readArchive("")).containsExactly("a0", "b0", "b1", "c", "d", "e0");
   }
 
+  /** A known issue: after a power loss, the term in a manifest's name does not show which history wrote it. */
+  @Test
+  void expectedToFailDamagedManifestAndAPowerLossKeepTheInstance() {
+    startWithLog(1);
+    appendAndArchive("a", 1);
+    cluster.getObjectStore().getObjects().get(listKeys("/manifests/").getLast())[20] ^= 1;
+
+    rebootAllHosts();
+    appendAndArchive("b", 1);
+
+    List<String> startKeys = listKeys("/started");
+    assertThatThrownBy(() -> assertThat(startKeys).hasSize(1)).isInstanceOf(AssertionError.class);
+  }
+
   /** A known issue: the store then looks like an older copy. */
   @Test
   void expectedToFailMissingLastObjectStopsNoUpload() {

@@ -27,6 +27,8 @@ class RestoredFloorTest extends ArchiveScenario {
   @Test
   void firstCutIsUndone() {
     loseSnapshot(4, true);
+    // The archive then also has the commits that followed the cut, after which it could delete the records.
+    loseSnapshot(4, false);
     restoreLog();
 
     assertThat(getState().getFloor().offset()).isZero();

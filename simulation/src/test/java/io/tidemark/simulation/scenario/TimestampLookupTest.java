@@ -1,6 +1,7 @@
 package io.tidemark.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Query;
@@ -140,6 +141,23 @@ class TimestampLookupTest extends TimeLookupScenario {
         assertThat(findOffset(new Query.FindTimestamp(aheadMillis + 1))).isEqualTo(matchOffset);
       }
     }
+  }
+
+  /** A known issue: only the highest timestamp of these records is known, so any of them may match. */
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V3, FormatVersion.V4})
+  void expectedToFailIgnoresFutureTimestampsOfFormat3OrOfACompressedBatch(int formatVersion) {
+    upgradeAllNodes(formatVersion);
+    long futureMillis = getTimeMillis() + Duration.ofDays(365).toMillis();
+    appendBatch(List.of(futureMillis, futureMillis),
+        formatVersion == FormatVersion.V4 ? Compression.GZIP : Compression.NONE);
+    appendRecords(8, getTimeMillis(), 1);
+    trimTo(8);
+    long matchOffset = appendRecord(getTimeMillis() + 1000);
+
+    long offset = findOffset(new Query.FindTimestamp(getTimeMillis()));
+    assertThat(offset).isIn(matchOffset, BELOW_FLOOR);
+    assertThatThrownBy(() -> assertThat(offset).isEqualTo(matchOffset)).isInstanceOf(AssertionError.class);
   }
 
   private void archiveSegments() {
