@@ -11,7 +11,13 @@ is recognized on any connection. A member that was refused within a join without
 
 **Rejected, from the clients' source.** Error 27 would keep the heartbeats, but a commit then throws another exception, whose message asks for a retry after the next poll. Error 22 makes librdkafka commit without a generation, like a reader with `assign`.
 
-**Cost.** A client that ends between that error and its next poll delays its group for `max.poll.interval.ms`, as when `CommitFailedException` ends an application. So does any other than kafka-clients that loses
+**Failed attempt.** Waiting after every closed connection. `close()` sends a last commit, and no LeaveGroup once that is refused, so a plain shutdown after a change of coordinator stopped the group for 300 s. A connection
+that closes within 10 s after the refusal of a commit therefore still counts as a shutdown. A request that its client has abandoned counts as no notification.
+
+**Open.** A member that commits within a batch, and loses its connection in those 10 s, sends exactly what `close()` sends. Accepting the commits of a former coordinator's members would remove that case for a change
+of coordinator, but needs their consumer epochs in the catalog.
+
+**Cost.** A client that ends after the refusal of a heartbeat, as after a rewind, and before its next poll, delays its group for `max.poll.interval.ms`. So does any other than kafka-clients that loses
 its connection in that interval. Static members are replaced at once.
 
 **Test.** `ReplacedGroupTest.waitsForAMemberThatHasLostItsConnection...` and `waitsForAMemberThatThePreviousCoordinatorHasToldToJoin`.

@@ -201,6 +201,63 @@ class ChangedRetryTest {
   }
 
   @Test
+  void refusesARetryThatContinuesAfterACutBatchWithAFutureEventTime() throws IOException {
+    String topic = createTopic("scheduled");
+    assertThat(sendRecordAt(15_000, topic, 1, 0, "scheduled")).isEqualTo(Errors.NONE);
+    assertThat(sendRecordAt(10_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+    cluster.trimLog(topic + ":1", 1);
+    reconnect();
+
+    assertThat(sendRecordAt(20_000, topic, 1, 1, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+  }
+
+  @Test
+  void refusesARetryWhoseCutAttemptHasAnEarlierEventTimeThanAnotherSend() throws IOException {
+    String topic = createTopic("unordered");
+    assertThat(sendRecordAt(15_000, topic, 1, 0, "other")).isEqualTo(Errors.NONE);
+    assertThat(sendRecordAt(10_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+    cluster.trimLog(topic + ":0", 1);
+    reconnect();
+    var regrouped = createRequest(topic, 2, Requests.createBatchAt(10_000, producerId, 0, 0, "a", "b"));
+    client.call(regrouped);
+    listLedPartitions(topic);
+
+    assertThat(getPartition(client.<ProduceResponseData>call(regrouped)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+  }
+
+  /** A known issue: the other send's timestamp, which is an event time, seems to follow the cut attempt. */
+  @Test
+  void expectedToFailRefusesARegroupedRetryOfACutAttemptAfterASendWithAFutureEventTime() throws IOException {
+    String topic = createTopic("cut-after-scheduled");
+    assertThat(sendRecordAt(15_000, topic, 1, 0, "scheduled")).isEqualTo(Errors.NONE);
+    assertThat(sendRecordAt(10_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+    cluster.trimLog(topic + ":0", 1);
+    reconnect();
+
+    var regrouped = createRequest(topic, 2, Requests.createBatchAt(20_000, producerId, 0, 0, "a", "b"));
+
+    assertThat(getPartition(client.<ProduceResponseData>call(regrouped)).errorCode()).isZero();
+  }
+
+  /** A known issue: the first assignment returns only after a rotation, which takes one retry per partition. */
+  @Test
+  void expectedToFailAcceptsAnEarlyRetryOfAPartlyStoredSend() throws IOException {
+    String topic = "partly-stored";
+    cluster.getAdmin().createPartitionedLog(topic, 7, Map.of("max-bytes", "16MiB"));
+    // Record b, for partition 1, has failed.
+    storeRecord(topic, 0, 0, "a");
+    reconnect();
+
+    for (int counter = 2; counter < 14; counter += 2) {
+      assertThat(sendRecordPair(topic, counter % 7, Long.MAX_VALUE, (counter + 1) % 7, Long.MAX_VALUE))
+          .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+    assertThat(sendRecordPair(topic, 0, Long.MAX_VALUE, 1, Long.MAX_VALUE)).isEqualTo(Errors.NONE);
+    cluster.getAdmin().deleteLog(topic);
+  }
+
+  @Test
   void settlesAllCutBatchesOfASendByOneSequence() throws IOException {
     String topic = createTopic("expired");
     for (int index = 0; index < 3; index++) {

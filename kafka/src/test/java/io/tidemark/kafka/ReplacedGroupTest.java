@@ -95,6 +95,20 @@ class ReplacedGroupTest {
     assertThat(joinGroup(fast, "other", log).members()).hasSize(1);
   }
 
+  /**
+   * As in {@code close()} with automatic commits. A known issue: a client that commits within a batch, and then loses
+   * its connection, sends the same.
+   */
+  @Test
+  void doesNotWaitForAMemberThatClosesItsConnectionAfterARefusedCommit() throws IOException {
+    restartNode();
+    leaveGroup(fast, fastMember);
+    assertThat(Requests.commitOffset(slow, GROUP, slowMember, log, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    slow.close();
+
+    assertThat(joinGroup(fast, GROUP, log).members()).hasSize(1);
+  }
+
   /** kafka-clients sends no heartbeat after error 22, but keeps its member id. */
   @Test
   void waitsForAMemberThatThePreviousCoordinatorHasToldToJoin() throws IOException {

@@ -156,6 +156,23 @@ class RewoundMemberTest {
     assertThat(commit(10)).isEqualTo(isRewoundAgain ? Errors.POLICY_VIOLATION : Errors.NONE);
   }
 
+  @Test
+  void makesAMemberJoinAgainThatDoesNotRepeatItsRefusedCommit() {
+    joinAs("librdkafka");
+    // On a slow machine the member can exceed its short timeout before its first commit.
+    TestCluster.waitUntil(() -> {
+      cluster.getAdmin().rewindConsumer(log, group, 0);
+      waitForRemoval();
+      joinWith(Requests.createJoin(group, "", log).setRebalanceTimeoutMs(500));
+      return commit(10) == Errors.POLICY_VIOLATION;
+    });
+
+    waitForRemoval();
+
+    member = joinGroup(client, group, log);
+    assertThat(commit(10)).isEqualTo(Errors.NONE);
+  }
+
   /** kafkajs repeats a commitOffsets() whose connection has failed, with the generation that is current by then. */
   @Test
   void refusesAnOffsetThatKafkajsMayRepeatFromBeforeTheRewind() throws IOException {

@@ -15,6 +15,10 @@ import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -25,6 +29,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("long")
 class UnavailablePartitionTest {
+  private static final int KAFKAJS_METADATA_VERSION = 6;
   private static final List<TopicPartition> PARTITIONS =
       List.of(new TopicPartition("orders", 0), new TopicPartition("orders", 1));
 
@@ -45,6 +50,38 @@ class UnavailablePartitionTest {
         TestCluster.waitUntil(() -> Requests.sendHeartbeat(client, "billing", member) == Errors.REBALANCE_IN_PROGRESS);
       }
       assertThat(syncGroup(cluster, joinGroup(cluster, member.memberId()))).isEqualTo(PARTITIONS);
+    }
+  }
+
+  @Test
+  void runningClientsContinueWithTheAvailablePartition(@TempDir Path directory) throws IOException {
+    try (var cluster = new TestCluster(directory, 6, Map.of("rebalance-delay", "off", "leader-balance-interval", "off"),
+        ClientOptions.DEFAULTS)) {
+      cluster.getAdmin().createPartitionedLog("orders", 2, Map.of("max-bytes", "16MiB"));
+      moveLog(cluster, "orders:0", List.of(1, 2, 3, 4, 5));
+      moveLog(cluster, "orders:1", List.of(2, 3, 4, 5, 6));
+      moveLog(cluster, "tidemark.metadata", List.of(1, 2, 3, 4, 5));
+      cluster.moveLeader("tidemark.metadata", 1);
+      JoinGroupResponseData member = joinGroup(cluster, "");
+      assertThat(syncGroup(cluster, member)).isEqualTo(PARTITIONS);
+      List.of(4, 5, 6).forEach(cluster::stopNode);
+
+      try (WireClient client = connectToCoordinator(cluster)) {
+        OffsetCommitRequestData commit = Requests.createCommit("billing", "orders", 0).setMemberId(member.memberId())
+            .setGenerationIdOrMemberEpoch(member.generationId());
+        commit.topics().getFirst().partitions().getFirst().setPartitionIndex(1);
+        TestCluster.waitUntil(() -> client.<OffsetCommitResponseData>call(commit).topics().getFirst().partitions()
+            .getFirst().errorCode() == Errors.REBALANCE_IN_PROGRESS.code());
+        assertThat(syncGroup(cluster, joinGroup(cluster, member.memberId()))).containsExactly(PARTITIONS.getFirst());
+
+        // A reader with assign.
+        TestCluster.waitUntil(() -> Requests.commitOffset(client, "exporter", null, "orders", 0) == Errors.NONE);
+
+        var request = new MetadataRequestData()
+            .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName("orders")));
+        TestCluster.waitUntil(() -> listPartitionErrors(client.call(request)).contains(Errors.LEADER_NOT_AVAILABLE));
+        assertThat(listPartitionErrors(client.call(request, KAFKAJS_METADATA_VERSION))).containsOnly(Errors.NONE);
+      }
     }
   }
 
@@ -69,6 +106,11 @@ class UnavailablePartitionTest {
         TestCluster.waitUntil(() -> Requests.sendHeartbeat(client, "billing", member) == Errors.REBALANCE_IN_PROGRESS);
       }
     }
+  }
+
+  private static List<Errors> listPartitionErrors(MetadataResponseData response) {
+    return response.topics().find("orders").partitions().stream().map(found -> Errors.forCode(found.errorCode()))
+        .toList();
   }
 
   private static void moveLog(TestCluster cluster, String name, List<Integer> voters) {

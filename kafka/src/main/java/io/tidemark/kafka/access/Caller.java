@@ -281,13 +281,26 @@ public final class Caller {
     return callIfAllowed(Permissions.forCommand(command, location.name()),
         () -> command instanceof ConsumerCommand.RegisterConsumer register
             && Partitions.findIndex(location.name()).orElse(0) > 0
-                ? Futures.chainResponse(declareGroup(location, register.name()), Response.Done.class,
+                ? Futures.chainResponse(declareGroupAt(location, register), Response.Done.class,
                     _ -> cluster.commitCommand(location, getActor(), command))
                 : cluster.commitCommand(location, getActor(), command));
   }
 
+  /** A declaration would outlast the refusal of its registration, and hold every floor. */
+  private CompletableFuture<Response> declareGroupAt(Response.LogLocation partition,
+      ConsumerCommand.RegisterConsumer register) {
+    long offset = partition.resolveOffset(register.fromOffset());
+    return Futures.chainResponse(queryLog(partition, new Query.GetOffsets()), Response.Offsets.class,
+        offsets -> offset >= offsets.floorOffset() && offset <= offsets.endOffset()
+            ? declareGroup(partition, register.name())
+            : CompletableFuture.completedFuture(
+                Failure.of(offset < offsets.floorOffset() ? ErrorCode.BELOW_FLOOR : ErrorCode.OFFSET_OUT_OF_RANGE,
+                    "group '" + register.name() + "' cannot start at offset " + offset + " of log '" + partition.name()
+                        + "', whose floor is " + offsets.floorOffset() + " and whose end is " + offsets.endOffset())));
+  }
+
   /** A group may read any partition of its topic, so all must hold their floors before one shows the group. */
-  private CompletableFuture<Response> declareGroup(Response.LogLocation partition, String groupId) {
+  public CompletableFuture<Response> declareGroup(Response.LogLocation partition, String groupId) {
     return callLog(new Partition<>(Partitions.getLogName(partition.name()), 0, groupId),
         first -> Futures.chainResponse(queryLog(first, new Query.GetLogPolicy()), RetentionResponse.LogPolicy.class,
             policy -> policy.declarations().stream().anyMatch(declaration -> declaration.name().equals(groupId))

@@ -10,6 +10,7 @@ import io.tidemark.kafka.wire.Partition;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.ProducerBatch;
@@ -26,6 +27,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * One connection's claims on a kafkajs producer in all partitions of a topic. A check claims every partition, and only
@@ -92,10 +94,14 @@ final class ClaimedTopic {
     Map<Integer, BatchSummary> sent =
         summaries.stream().collect(Collectors.toMap(Partition::index, Partition::value, (first, _) -> first));
     claimIdsByLogId.clear();
+    // An attempt whose check fails also shows that the client rotates.
+    if (!hasSameAssignment(sent, refusedBatches)) {
+      refusedBatches = Map.of();
+    }
     CompletableFuture<Response> read = indexByContentHash(batches, sent).thenCompose(sentByHash -> Futures
         .chainResponse(callPartitions(partitionCount, (_, log) -> claimLog(log)), Response.class,
             _ -> callPartitions(partitionCount, (index, log) -> readLastBatch(index, log, sentByHash, lastBatches))));
-    return Futures.chainResponse(read, Response.class, _ -> findRepeatedBatches(batches, lastBatches)
+    return Futures.chainResponse(read, Response.class, _ -> findRepeatedBatches(batches, sent, lastBatches)
         .thenApplyAsync(repeated -> finishCheck(sent, lastBatches, repeated), caller.getChannel()));
   }
 
@@ -142,7 +148,7 @@ final class ClaimedTopic {
     return Futures.chainResponse(confirmation,
         SessionResponse.ProducerDescribed.class, producer -> producer.baseOffsets().isEmpty()
             ? addExpiredBatch(index, log.logId(), producer.maxTimestamp(), lastBatches)
-            : BatchScan.scanLog(caller, log.logId(), producer.baseOffsets().getLast(), 0, (batch, _, _) -> {
+            : scanLocalBatch(log, producer.baseOffsets().getLast(), (batch, _, _) -> {
               lastBatches.add(new LastBatch(index, log.logId(), BatchSummary.summarizeBatch(batch)));
               return false;
             }).thenApply(response -> {
@@ -157,6 +163,16 @@ final class ClaimedTopic {
             }));
   }
 
+  /** Treats a batch that is only in the archive as cut, so that no append waits for the store. */
+  private CompletableFuture<Response> scanLocalBatch(Response.LogLocation log, long offset,
+      BatchScan.Visitor visitor) {
+    return Futures.chainResponse(caller.queryLog(log, Query.GetOffsets.STORED),
+        Response.Offsets.class, stored -> offset < stored.floorOffset()
+            ? CompletableFuture.completedFuture(
+                Failure.of(ErrorCode.BELOW_FLOOR, "offset " + offset + " is below the local floor"))
+            : BatchScan.scanLog(caller, log.logId(), offset, 0, visitor));
+  }
+
   /** {@code maxTimestamp} is 0 if the producer has never written to the partition. */
   private static CompletableFuture<Response> addExpiredBatch(int index, long logId, long maxTimestamp,
       Set<LastBatch> lastBatches) {
@@ -168,10 +184,10 @@ final class ClaimedTopic {
 
   /**
    * Completes with those of {@code lastBatches} whose first and last record are in {@code batches}, and with the
-   * unknown ones that no batch of another send follows.
+   * unknown ones unless they precede both the request and a batch of another send.
    */
   private CompletableFuture<List<LastBatch>> findRepeatedBatches(List<Partition<ByteBuf>> batches,
-      Set<LastBatch> lastBatches) {
+      Map<Integer, BatchSummary> sent, Set<LastBatch> lastBatches) {
     Set<Long> missingHashes = ConcurrentHashMap.newKeySet();
     lastBatches.forEach(last -> missingHashes.addAll(List.of(last.summary().firstHash(), last.summary().lastHash())));
     return Futures.mapAll(batches, batch -> caller.decodeBatch(batch.value(), bytes -> {
@@ -183,7 +199,7 @@ final class ClaimedTopic {
       long otherTimestamp = lastBatches.stream().map(LastBatch::summary).filter(isOtherSend)
           .mapToLong(BatchSummary::timestamp).max().orElse(Long.MIN_VALUE);
       return lastBatches.stream().filter(last -> last.summary().isUnknown()
-          ? last.summary().timestamp() >= otherTimestamp
+          ? last.summary().timestamp() >= Math.min(otherTimestamp, findMinTimestamp(sent))
           : !isOtherSend.test(last.summary())).toList();
     });
   }
@@ -250,14 +266,24 @@ final class ClaimedTopic {
    * timestamp of an acknowledged one most likely belongs to its send, which suffices unless the request repeats it.
    */
   private void settleBatches(Map<Integer, BatchSummary> sent, List<LastBatch> repeated) {
-    long timestamp = sent.values().stream().mapToLong(BatchSummary::timestamp).min().orElse(0);
     repeated.stream().filter(last -> sent.containsKey(last.index())
         && sent.get(last.index()).sequence() == last.summary().getNextSequence()).forEach(settledBatches::add);
-    long settledTimestamp = repeated.stream().filter(settledBatches::contains)
-        .mapToLong(last -> last.summary().timestamp()).filter(settled -> settled < timestamp).max()
-        .orElse(Long.MIN_VALUE);
-    repeated.stream().filter(last -> last.summary().timestamp() < settledTimestamp
-        || last.summary().isUnknown() && last.summary().timestamp() == settledTimestamp).forEach(settledBatches::add);
+    long settledTimestamp = findSettledTimestamp(sent, repeated.stream());
+    // A cut batch may have had an event time, which says nothing about a batch with the request's own records.
+    long equalTimestamp = findSettledTimestamp(sent, repeated.stream().filter(last -> !last.summary().isUnknown()));
+    repeated.stream().filter(last -> last.summary().isUnknown()
+        ? last.summary().timestamp() <= settledTimestamp
+        : last.summary().timestamp() < equalTimestamp).forEach(settledBatches::add);
+  }
+
+  private long findSettledTimestamp(Map<Integer, BatchSummary> sent, Stream<LastBatch> batches) {
+    long timestamp = findMinTimestamp(sent);
+    return batches.filter(settledBatches::contains).mapToLong(last -> last.summary().timestamp())
+        .filter(settled -> settled < timestamp).max().orElse(Long.MIN_VALUE);
+  }
+
+  private static long findMinTimestamp(Map<Integer, BatchSummary> batches) {
+    return batches.values().stream().mapToLong(BatchSummary::timestamp).min().orElse(0);
   }
 
   private static boolean isResent(LastBatch last, Map<Integer, BatchSummary> sent) {

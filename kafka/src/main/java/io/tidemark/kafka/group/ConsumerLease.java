@@ -47,6 +47,7 @@ final class ConsumerLease {
   private boolean mayHaveNewEpoch;
   private boolean isUnavailable;
   private boolean isAwaitingCommit;
+  private final FailingCommits failingCommits = new FailingCommits();
   private CompletableFuture<Response> lastOperation = CompletableFuture.completedFuture(Response.DONE);
 
   private ConsumerLease(Response.LogLocation location, String name, EventLoop eventLoop, boolean isShared) {
@@ -116,7 +117,12 @@ final class ConsumerLease {
 
   /** Returns whether the log is one of several partitions, and no member can start to read it. */
   boolean mustBeWithheld() {
-    return location.partitionCount() > 1 && (isUnavailable || epoch == NOT_OPENED);
+    return location.partitionCount() > 1 && (isUnavailable || epoch == NOT_OPENED || blocksMember());
+  }
+
+  /** Returns whether the log's refusals of commits keep a member from its other partitions. */
+  boolean blocksMember() {
+    return failingCommits.blocksMember(eventLoop.getNanoTime());
   }
 
   /** Returns whether the members have started at offset 0, and nothing has been held for them since. */
@@ -158,13 +164,22 @@ final class ConsumerLease {
     hasRewound |= offset < knownOffset;
     knownOffset = offset;
     member.replayEvidence.recordAttempt(location.logId(), offset);
+    long startNanos = eventLoop.getNanoTime();
     return enqueue(() -> {
       CompletableFuture<Response> opened =
           epoch == NOT_OPENED ? takeEpoch(caller, false) : CompletableFuture.completedFuture(Response.DONE);
       CompletableFuture<Response> checked = (member.joinsInBackground() || member.mayRetryOldCommit) && mayBeSuspended
           ? Futures.chainResponse(opened, Response.class, _ -> checkSuspension(caller, member, offset))
           : opened;
-      return Futures.chainResponse(checked, Response.class, _ -> storeOffset(caller, offset, metadata));
+      return Futures.chainResponse(checked, Response.class, _ -> storeOffset(caller, offset, metadata))
+          .whenComplete((response, _) -> {
+            if (response instanceof Failure failure && location.partitionCount() > 1
+                && (OUTAGE_CODES.contains(failure.code()) || failure.code() == ErrorCode.DISK_FULL)) {
+              failingCommits.recordFailure(startNanos, eventLoop.getNanoTime());
+            } else {
+              failingCommits.clear();
+            }
+          });
     });
   }
 
@@ -320,7 +335,11 @@ final class ConsumerLease {
   }
 
   private Response recordAvailability(Response response) {
+    boolean wasUnavailable = isUnavailable;
     isUnavailable = response instanceof Failure failure && OUTAGE_CODES.contains(failure.code());
+    if (wasUnavailable && !isUnavailable) {
+      failingCommits.clear();
+    }
     return response;
   }
 

@@ -179,11 +179,24 @@ final class Group {
 
   /** Starts a rebalance if the log of {@code lease} has a majority again, and lacks a member or its last commit. */
   void reassignIfAvailable(ConsumerLease lease) {
-    if (state == State.STABLE && !lease.isUnavailable()
+    if (state == State.STABLE && !lease.isUnavailable() && !lease.blocksMember()
         && (lease.isAwaitingCommit() || withheld.logNames().contains(lease.getLocation().name()))) {
       lease.setAwaitingCommit(false);
       startRebalance();
     }
+  }
+
+  /** Starts a rebalance without the partition of {@code lease} if that frees a member, and returns whether it does. */
+  boolean withholdIfBlocking(ConsumerLease lease) {
+    if (!lease.blocksMember() || isEmpty()
+        || !WithheldPartitions.isSupportedBy(members.firstEntry().getValue().request, protocol)
+        || leases.streamTopics().flatMap(leases::streamLeases).allMatch(ConsumerLease::mustBeWithheld)) {
+      return false;
+    }
+    if (state == State.STABLE && !withheld.logNames().contains(lease.getLocation().name())) {
+      startRebalance();
+    }
+    return true;
   }
 
   KafkaError recordHeartbeat(MemberKey key) {

@@ -157,6 +157,11 @@ public final class GroupCoordinator {
   /** Also starts a check of the group's consumers, whose result a later heartbeat reports. */
   CompletableFuture<KafkaError> recordHeartbeat(Caller caller, MemberKey key) {
     return storeNotification(callMember(caller, key, ApiKey.HEARTBEAT, Function.identity(), group -> {
+      // An application with manual commits sends no other one on an idle log.
+      Member member = group.getMember(key.memberId());
+      if (member.replayEvidence.hasRefusedCommit() && group.removeIfPolled(member)) {
+        return CompletableFuture.completedFuture(refuseFormerMember(group, caller, key, ApiKey.HEARTBEAT));
+      }
       KafkaError error = group.recordHeartbeat(key);
       if (error == KafkaError.NONE) {
         commitRetries.recordHeartbeat(caller);
@@ -237,6 +242,9 @@ public final class GroupCoordinator {
             return CompletableFuture.completedFuture(error);
           }
           ConsumerLease lease = findLease(group, key.groupId(), location);
+          if (group.withholdIfBlocking(lease)) {
+            return CompletableFuture.completedFuture(KafkaError.REBALANCE_IN_PROGRESS);
+          }
           Failure refusal = guard.checkCommit(attempt, lease.getKnownOffset(), lease.hasRewound());
           if (refusal != null) {
             return LateCommitGuard.DEFER.equals(refusal)

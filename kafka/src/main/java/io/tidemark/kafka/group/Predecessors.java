@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 final class Predecessors {
   /** Bounds the wait for a client that shows by neither a heartbeat nor a connection that it runs. */
   private static final int MAX_SILENCE_MILLIS = 1_800_000;
+  /** A client that ends sends a last commit, and after its refusal closes the connection without leaving the group. */
+  private static final int MAX_SHUTDOWN_MILLIS = 10_000;
 
   private static final class Predecessor {
     final long startNanos;
@@ -30,6 +32,7 @@ final class Predecessors {
     final boolean isRestored;
     KafkaMember member;
     long lastContactNanos;
+    boolean wasLastContactCommit;
     /** Null until a member of an earlier coordinator contacts this one. */
     @Nullable
     Caller caller;
@@ -46,6 +49,7 @@ final class Predecessors {
       member = member.withState(state);
       caller = sender;
       lastContactNanos = nowNanos;
+      wasLastContactCommit = false;
     }
 
     boolean isConnected() {
@@ -57,8 +61,9 @@ final class Predecessors {
       return TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) > member.rebalanceTimeoutMillis()
           || switch (member.state()) {
             case ACTIVE, JOINING -> silenceMillis > member.sessionTimeoutMillis();
-            // A closed connection does not show that the client has stopped.
-            case NOTIFIED -> !isConnected() && silenceMillis > MAX_SILENCE_MILLIS;
+            // A closed connection alone does not show that the client has stopped.
+            case NOTIFIED -> !isConnected() && (silenceMillis > MAX_SILENCE_MILLIS
+                || wasLastContactCommit && silenceMillis <= MAX_SHUTDOWN_MILLIS);
           };
     }
   }
@@ -107,8 +112,10 @@ final class Predecessors {
     }
     KafkaMember.State state = found.member.state();
     boolean keepsId = api == ApiKey.HEARTBEAT && found.isRestored && state == KafkaMember.State.ACTIVE;
-    found.recordContact(caller, keepsId || state == KafkaMember.State.JOINING ? state : KafkaMember.State.NOTIFIED,
-        nanoClock.getAsLong());
+    // A client that has abandoned the request never gets the error.
+    boolean isNotified = !keepsId && state != KafkaMember.State.JOINING && !caller.getChannel().isClosed();
+    found.recordContact(caller, isNotified ? KafkaMember.State.NOTIFIED : state, nanoClock.getAsLong());
+    found.wasLastContactCommit = isNotified && api == ApiKey.OFFSET_COMMIT;
     if (keepsId) {
       return KafkaError.REBALANCE_IN_PROGRESS;
     }

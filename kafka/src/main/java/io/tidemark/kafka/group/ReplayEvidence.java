@@ -16,6 +16,7 @@ final class ReplayEvidence {
   /** The ends of the logs at some time after the join. No earlier record lies beyond. */
   private final Map<Long, Long> endOffsets = new HashMap<>();
   private final Set<Long> replayedLogIds = new HashSet<>();
+  private final Set<Long> refusedLogIds = new HashSet<>();
   private final Map<Long, Long> refusedSuspensionIds = new HashMap<>();
   /** The suspensions whose rewinds precede every record that the application holds. */
   private final Map<Long, Long> outlastedSuspensionIds = new HashMap<>();
@@ -38,6 +39,12 @@ final class ReplayEvidence {
 
   void recordCommit(long logId, long offset) {
     committedOffsets.put(logId, offset);
+    refusedLogIds.remove(logId);
+  }
+
+  /** Returns whether the last commit in some log was refused for lack of evidence. */
+  boolean hasRefusedCommit() {
+    return !refusedLogIds.isEmpty();
   }
 
   /**
@@ -57,6 +64,7 @@ final class ReplayEvidence {
       return true;
     }
     refusedSuspensionIds.put(logId, suspensionId);
+    refusedLogIds.add(logId);
     return false;
   }
 }

@@ -33,12 +33,15 @@ public final class TopicRegistrations {
 
   private final Caller caller;
   private final Set<Key> completedKeys = ConcurrentHashMap.newKeySet();
+  /** The topics whose floors the group holds, although some partition has not answered. */
+  private final Set<Key> declaredKeys = ConcurrentHashMap.newKeySet();
+  private volatile CompletableFuture<?> backgroundAttempt = CompletableFuture.completedFuture(null);
 
   public TopicRegistrations(Caller caller) {
     this.caller = caller;
   }
 
-  /** Completes with {@code commits}, or with errors that the client retries if a partition did not answer. */
+  /** Completes with {@code commits}, or with errors that the client retries if no declaration holds the floors. */
   CompletableFuture<List<Partition<KafkaError>>> registerGroup(String groupId, List<Partition<KafkaError>> commits) {
     Map<Key, Response.LogLocation> topics = new HashMap<>();
     commits.stream().filter(commit -> commit.value() == KafkaError.NONE)
@@ -46,19 +49,43 @@ public final class TopicRegistrations {
         .filter(log -> log.partitionCount() > 1)
         .forEach(log -> topics.put(new Key(LeaseTable.computeFirstId(log), groupId), log));
     topics.keySet().removeAll(completedKeys);
+    if (declaredKeys.containsAll(topics.keySet())) {
+      if (!topics.isEmpty() && backgroundAttempt.isDone()) {
+        backgroundAttempt = registerPartitions(groupId, topics);
+      }
+      return CompletableFuture.completedFuture(commits);
+    }
+    return registerPartitions(groupId, topics)
+        .thenCompose(isComplete -> isComplete ? CompletableFuture.completedFuture(true) : declareGroup(groupId, topics))
+        .thenApply(holdsFloors -> holdsFloors ? commits
+            : commits.stream().map(commit -> commit.withValue(KafkaError.COORDINATOR_LOAD_IN_PROGRESS)).toList());
+  }
+
+  /** Completes with whether all partitions have answered. */
+  private CompletableFuture<Boolean> registerPartitions(String groupId, Map<Key, Response.LogLocation> topics) {
     List<Partition<String>> partitions =
         topics.values().stream().flatMap(log -> IntStream.range(0, log.partitionCount())
             .mapToObj(index -> new Partition<>(Partitions.getLogName(log.name()), index, groupId))).toList();
-    return ConcurrentCalls.callEach(partitions, this::registerIfAbsent).thenApply(errors -> {
-      if (errors.contains(KafkaError.COORDINATOR_LOAD_IN_PROGRESS)) {
-        return commits.stream().map(commit -> commit.withValue(KafkaError.COORDINATOR_LOAD_IN_PROGRESS)).toList();
-      }
-      if (completedKeys.size() >= MAX_ENTRY_COUNT) {
-        completedKeys.clear();
-      }
-      completedKeys.addAll(topics.keySet());
-      return commits;
-    });
+    return ConcurrentCalls.callEach(partitions, this::registerIfAbsent)
+        .thenApply(errors -> addKeysIfAnswered(errors, topics.keySet(), completedKeys));
+  }
+
+  private CompletableFuture<Boolean> declareGroup(String groupId, Map<Key, Response.LogLocation> topics) {
+    return ConcurrentCalls
+        .callEach(List.copyOf(topics.values()),
+            log -> caller.declareGroup(log, groupId).thenApply(KafkaError::fromGroupResponse))
+        .thenApply(errors -> addKeysIfAnswered(errors, topics.keySet(), declaredKeys));
+  }
+
+  private static boolean addKeysIfAnswered(List<KafkaError> errors, Set<Key> keys, Set<Key> target) {
+    if (errors.contains(KafkaError.COORDINATOR_LOAD_IN_PROGRESS)) {
+      return false;
+    }
+    if (target.size() >= MAX_ENTRY_COUNT) {
+      target.clear();
+    }
+    target.addAll(keys);
+    return true;
   }
 
   /** A partition that is cut or full stays without the group, whose declaration holds its floor. */

@@ -35,6 +35,7 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
   /** Stands for a leader that is withheld without an error, which would make kafkajs discard the whole response. */
   private static final int HIDDEN_LEADER_ID = -2;
+  private static final int KAFKAJS_VERSION = 6;
 
   private record Candidate(int id, long laggingCount, long missingCount) {}
 
@@ -78,7 +79,7 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
     CompletableFuture<List<ProxyBrokers.Broker>> listedProxies =
         names == null || names.isEmpty() || request.hasAdminClientId() ? CompletableFuture.completedFuture(List.of())
             : proxies.listBrokers();
-    return partitions.thenApply(found -> caller.hasSingleBroker() ? assignSingleBroker(found) : found)
+    return partitions.thenApply(found -> caller.hasSingleBroker() ? assignSingleBroker(found, request) : found)
         .thenCompose(found -> cluster.checkIsolation(found.stream().anyMatch(partition -> partition.leaderId() >= 0))
             .thenCombine(listedProxies, (isolation, nearProxies) -> {
               List<NodeInfo> brokers = isolation.map(this::redirectClient)
@@ -159,12 +160,15 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
   }
 
   /** Replaces all leaders by one broker; see {@link Caller#hasSingleBroker}. */
-  private List<PartitionState> assignSingleBroker(List<PartitionState> partitions) {
+  private List<PartitionState> assignSingleBroker(List<PartitionState> partitions, Request request) {
     // Until format 3, another node might run a release that does not forward.
     int brokerId = cluster.getClusterFormat() < FormatVersion.V3 ? cluster.getConfig().nodeId()
         : selectSingleBroker(partitions);
-    return partitions.stream().map(partition -> partition.leaderId() < 0 ? partition : partition.withLeader(brokerId))
-        .toList();
+    // kafkajs discards a response in which any partition lacks a leader. Other clients avoid that partition.
+    boolean namesAll = request.getVersion() == KAFKAJS_VERSION
+        && partitions.stream().anyMatch(partition -> partition.leaderId() >= 0);
+    return partitions.stream()
+        .map(partition -> partition.leaderId() < 0 && !namesAll ? partition : partition.withLeader(brokerId)).toList();
   }
 
   /**
