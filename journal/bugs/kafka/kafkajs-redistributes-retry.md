@@ -10,7 +10,7 @@
 the admitted batches, and compares the request with the producer's last batch there. A conflict gets a retriable error until the client shows a later sequence in that partition, or returns to
 that assignment. The next Metadata response names a leader only for the partition in doubt, so that this takes one retry instead of a rotation. A last batch that was cut is compared by its hash, and is otherwise in doubt unless another send has followed it.
 
-Until [a later fix](kafkajs-short-timeout-stores-twice.md), an equal value on the same connection was a new send if kafkajs has dated it less than 1 s after the previous one, which no timeout does, and has dated all its batches later than all of that one. Comparing only the first batches, and then the lowest timestamps, failed with the application's own timestamps. Otherwise it is checked, since nothing tells a
+An equal value on the same connection is a new send if kafkajs has dated it less than [200 ms](kafkajs-short-timeout-stores-twice.md) after the previous one, which no timeout does, and has dated all its batches later than all of that one. Comparing only the first batches, and then the lowest timestamps, failed with the application's own timestamps. Otherwise it is checked, since nothing tells a
 server that its response arrived in time. A request that is older than the producer's stored records may have been abandoned, and waits until its client asks for Metadata.
 
 **Failed attempts.**

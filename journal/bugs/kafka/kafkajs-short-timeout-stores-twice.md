@@ -6,8 +6,12 @@
 
 **Cause.** An equal send that was dated less than 1 s after the previous one skipped the check.
 
-**Fix.** That rule is deleted, with the tracking of overlapping requests that it needed. The timeout and the backoff are both settings, so no lower bound holds.
+**Fix.** The bound is 200 ms, below the shortest default backoff, so it holds for any timeout.
 
-**Cost.** A send without keys that equals the previous one takes one retry, after which kafkajs uses one partition until its next Metadata request. An equal value for another fixed partition always takes two retries.
+**Failed attempt.** Deleting the rule, which is exact. A healthy producer that sent one value to each partition in turn then took 2 s per send instead of 8 ms, and values drawn from two all went to one partition.
+
+**Open** if `requestTimeout` and `initialRetryTime` together are below about 0.2 s.
+
+**Cost.** Equal sends between 0.2 and 1 s apart now take a retry too.
 
 **Test.** `ChangedRetryTest.refusesARetryAfterAShortRequestTimeout`.

@@ -6,18 +6,19 @@
 
 **Cause.** A member that was told to join sends nothing. It counted as stopped once its connection closed, or once any client with its user, host and client id joined.
 
-**Fix.** Neither counts any more: the group waits for that member's join or its poll interval. kafka-clients gets error 22 instead of 25, which it treats alike except that it keeps its member id, so its join
-is recognized on any connection. A member that was refused within a join without partitions processes nothing, and is not waited for.
+**Fix.** The group waits for that member's join or its poll interval. kafka-clients gets error 22 instead of 25, which it treats alike except that it keeps its member id, so its join
+is recognized on any connection. A new client of librdkafka is told from a former member by the low correlation id of its first join. A member that was refused within a join without partitions processes nothing, and is not waited for.
 
 **Rejected, from the clients' source.** Error 27 would keep the heartbeats, but a commit then throws another exception, whose message asks for a retry after the next poll. Error 22 makes librdkafka commit without a generation, like a reader with `assign`.
 
 **Failed attempt.** Waiting after every closed connection. `close()` sends a last commit, and no LeaveGroup once that is refused, so a plain shutdown after a change of coordinator stopped the group for 300 s. A connection
 that closes within 10 s after the refusal of a commit therefore still counts as a shutdown. A request that its client has abandoned counts as no notification.
 
-**Open.** A member that commits within a batch, and loses its connection in those 10 s, sends exactly what `close()` sends. Accepting the commits of a former coordinator's members would remove that case for a change
+Matching no join by host and client id failed too: a rolling restart then made a member of librdkafka, which drops its member id, wait 300 s for itself.
+
+**Open.** A new client of kafkajs, Sarama or aiokafka, or one of librdkafka that has repeated its first join, is still taken for a disconnected member with its host and client id. A member that commits within a batch, and loses its connection in those 10 s, sends exactly what `close()` sends. Accepting the commits of a former coordinator's members would remove that case for a change
 of coordinator, but needs their consumer epochs in the catalog.
 
-**Cost.** A client that ends after the refusal of a heartbeat, as after a rewind, and before its next poll, delays its group for `max.poll.interval.ms`. So does any other than kafka-clients that loses
-its connection in that interval. Static members are replaced at once.
+**Cost.** A client that ends after the refusal of a heartbeat, as after a rewind, and before its next poll, delays its group for `max.poll.interval.ms`. Static members are replaced at once.
 
-**Test.** `ReplacedGroupTest.waitsForAMemberThatHasLostItsConnection...` and `waitsForAMemberThatThePreviousCoordinatorHasToldToJoin`.
+**Test.** `ReplacedGroupTest.waitsForAMemberThatHasLostItsConnection...` and `waitsForAJavaMemberThatThePreviousCoordinatorHasToldToJoin`.

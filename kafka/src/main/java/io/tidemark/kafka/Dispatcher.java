@@ -13,6 +13,9 @@ interface Dispatcher {
   /** Returns whether the request that was just dispatched lets the next one start before it is answered. */
   boolean allowsPipelining(Request request);
 
+  /** Reports that the client has sent the next request without waiting for the response to the last one. */
+  default void recordOverlap() {}
+
   boolean isClosed();
 
   void close(String reason);

@@ -60,6 +60,8 @@ final class KafkaConnection implements RawFrameListener {
   private @Nullable UserUsage usage;
   private ClientSoftware software = ClientSoftware.UNNAMED;
   private boolean advancing;
+  /** Whether the next request arrived before the last response left. */
+  private boolean followsOpenRequest;
   private boolean reading = true;
   private boolean hasDeferredFrame;
   private boolean closing;
@@ -227,6 +229,9 @@ final class KafkaConnection implements RawFrameListener {
       dispatcher =
           context.dispatcherFactory().createDispatcher(socket, identity, software);
     }
+    if (followsOpenRequest || !openRequests.isEmpty()) {
+      dispatcher.recordOverlap();
+    }
     return dispatcher.dispatchRequest(request);
   }
 
@@ -234,6 +239,7 @@ final class KafkaConnection implements RawFrameListener {
     while (!openRequests.isEmpty() && openRequests.getFirst().reply().isDone()) {
       OpenRequest open = openRequests.removeFirst();
       Reply reply = open.reply().join();
+      followsOpenRequest = !waitingFrames.isEmpty();
       if (!reply.equals(Reply.NONE)) {
         socket.sendBytes(ResponseWriter.encodeResponse(open.request(), reply, computeThrottleMillis(open.request()),
             context.allocator()));

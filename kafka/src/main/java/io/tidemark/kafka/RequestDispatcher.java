@@ -83,6 +83,11 @@ final class RequestDispatcher implements Dispatcher {
   }
 
   @Override
+  public void recordOverlap() {
+    produce.recordOverlap();
+  }
+
+  @Override
   public boolean isClosed() {
     return caller.getChannel().isClosed();
   }

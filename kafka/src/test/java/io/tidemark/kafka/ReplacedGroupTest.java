@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.HeartbeatResponseData;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group whose members the coordinator has lost gives no partition away while one of them is within a batch. */
 class ReplacedGroupTest {
@@ -69,14 +72,17 @@ class ReplacedGroupTest {
     checkThatTheJoinWaits(Errors.UNKNOWN_MEMBER_ID);
   }
 
-  @Test
-  void waitsForAMemberThatHasLostItsConnectionAlsoIfAClientWithItsHostAndIdJoins() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"apache-kafka-java", "librdkafka"})
+  void waitsForAMemberThatHasLostItsConnectionAlsoIfANewClientWithItsHostAndIdJoins(String softwareName)
+      throws IOException {
     cluster.getAdmin().rewindConsumer(log, GROUP, 0);
     waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
     leaveGroup(fast, fastMember);
     slow.close();
     fast.close();
     connectClients();
+    Requests.identifyClient(fast, softwareName);
 
     fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
     waitForSessionTimeout();
@@ -111,7 +117,7 @@ class ReplacedGroupTest {
 
   /** kafka-clients sends no heartbeat after error 22, but keeps its member id. */
   @Test
-  void waitsForAMemberThatThePreviousCoordinatorHasToldToJoin() throws IOException {
+  void waitsForAJavaMemberThatThePreviousCoordinatorHasToldToJoin() throws IOException {
     cluster.getAdmin().rewindConsumer(log, GROUP, 0);
     waitUntil(() -> sendHeartbeat(fast, GROUP, fastMember) == Errors.UNKNOWN_MEMBER_ID);
     leaveGroup(fast, fastMember);
@@ -120,6 +126,7 @@ class ReplacedGroupTest {
       assertThat(sendHeartbeat(java, GROUP, slowMember)).isEqualTo(Errors.ILLEGAL_GENERATION);
     }
     restartNode();
+    Requests.identifyAsJavaClient(fast);
 
     fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
     waitForSessionTimeout();
@@ -129,6 +136,44 @@ class ReplacedGroupTest {
     slow.send(createJoin(GROUP, "", log));
 
     assertThat(fast.<JoinGroupResponseData>receive().members()).hasSize(2);
+  }
+
+  /** Neither member sends a heartbeat after error 25, and neither has a member id with which to join. */
+  @Test
+  void waitsForAMemberThatThePreviousCoordinatorHasToldToJoin() throws IOException {
+    cluster.getAdmin().rewindConsumer(log, GROUP, 0);
+    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
+    assertThat(sendHeartbeat(fast, GROUP, fastMember)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    restartNode();
+
+    fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
+    waitForSessionTimeout();
+    assertThat(describeGroup().groupState()).isEqualTo("PreparingRebalance");
+    slow.send(createJoin(GROUP, "", log));
+    assertThat(fast.<JoinGroupResponseData>receive().members()).hasSize(2);
+  }
+
+  @Test
+  void recognizesALibrdkafkaMemberOnANewConnectionByItsEarlierRequests() throws IOException {
+    cluster.getAdmin().rewindConsumer(log, GROUP, 0);
+    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
+    leaveGroup(fast, fastMember);
+    restartNode();
+    Requests.identifyClient(slow, "librdkafka");
+    IntStream.range(0, 3).forEach(_ -> describeGroup());
+
+    assertThat(joinGroup(slow, GROUP, log).members()).hasSize(1);
+  }
+
+  /** A known issue: such a client's join on a new connection equals that of a new one with its host and client id. */
+  @Test
+  void expectedToFailWaitsForAMemberThatNamesNoSoftwareIfANewClientWithItsHostAndIdJoins() throws IOException {
+    cluster.getAdmin().rewindConsumer(log, GROUP, 0);
+    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
+    leaveGroup(fast, fastMember);
+    restartNode();
+
+    assertThat(joinGroup(fast, GROUP, log).members()).hasSize(1);
   }
 
   @Test

@@ -146,6 +146,11 @@ public final class ProduceHandler {
     return log == null || log.partitionCount() > 1;
   }
 
+  /** A client that awaits each response sends the next request early only after a timeout. */
+  public void recordOverlap() {
+    redistributionGuard.recordOverlap();
+  }
+
   static ProducerHeader readHeader(ByteBuf batch) {
     return batch.readableBytes() < RecordBatches.HEADER_BYTES
         ? ProducerHeader.UNKNOWN

@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.Response;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,14 +25,24 @@ import java.util.stream.Collectors;
  * the previous send end. Used on the connection's loop, for one request at a time.
  */
 final class RedistributionGuard {
+  /** kafkajs dates each attempt. A retry is later by its backoff, which is at least 240 ms by default. */
+  private static final long MIN_RETRY_INTERVAL_MILLIS = 200;
+
   private final Caller caller;
   private final Map<String, ClaimedTopic> topicsByName = new HashMap<>();
   /** The topics for which the current request has records without a key. */
   private final Set<String> keylessTopicNames = new HashSet<>();
   private List<Partition<BatchSummary>> lastBatches = List.of();
+  private boolean hasOverlap;
+  private boolean hadOverlap;
 
   RedistributionGuard(Caller caller) {
     this.caller = caller;
+  }
+
+  /** The next request has waited behind the last one, so the client may have abandoned both. */
+  void recordOverlap() {
+    hasOverlap = true;
   }
 
   /** Call it in place of {@link #checkRequest} for a request without a partitioned log. */
@@ -70,6 +81,8 @@ final class RedistributionGuard {
       List<Partition<BatchSummary>> summaries) {
     boolean isNewSend = isNewSend(summaries);
     lastBatches = summaries;
+    hadOverlap = hasOverlap;
+    hasOverlap = false;
     keylessTopicNames.clear();
     summaries.stream().filter(batch -> batch.value().keylessCount() > 0).map(Partition::topic)
         .forEach(keylessTopicNames::add);
@@ -88,9 +101,15 @@ final class RedistributionGuard {
     if (lastBatches.isEmpty() || batches.isEmpty() || sumHashes(batches) != sumHashes(lastBatches)) {
       return true;
     }
+    long minTimestamp = summarizeTimestamps(batches).getMin();
+    LongSummaryStatistics lastTimestamps = summarizeTimestamps(lastBatches);
+    // A retry repeats the lowest timestamp that the application has set, so it is never wholly later if it has one.
+    boolean isSlightlyLater =
+        minTimestamp > lastTimestamps.getMax() && minTimestamp - lastTimestamps.getMin() < MIN_RETRY_INTERVAL_MILLIS;
     Set<Partition<Integer>> nextSequences =
         lastBatches.stream().map(batch -> batch.withValue(batch.value().getNextSequence())).collect(Collectors.toSet());
-    return batches.stream().anyMatch(batch -> nextSequences.contains(batch.withValue(batch.value().sequence())));
+    return !hasOverlap && !hadOverlap && isSlightlyLater
+        || batches.stream().anyMatch(batch -> nextSequences.contains(batch.withValue(batch.value().sequence())));
   }
 
   private CompletableFuture<Response> checkTopic(List<Partition<ByteBuf>> batches,
@@ -106,6 +125,10 @@ final class RedistributionGuard {
           ? known
           : new ClaimedTopic(caller, name, producerId)).checkBatches(location.partitionCount(), batches, summaries);
     }, caller.getChannel());
+  }
+
+  private static LongSummaryStatistics summarizeTimestamps(List<Partition<BatchSummary>> batches) {
+    return batches.stream().mapToLong(batch -> batch.value().timestamp()).summaryStatistics();
   }
 
   private static long sumHashes(List<Partition<BatchSummary>> batches) {

@@ -4,10 +4,12 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.ApiKey;
 import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.catalog.KafkaMember;
 import io.tidemark.server.security.NodeSecurity;
 import io.tidemark.server.security.Permission;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,8 @@ final class Predecessors {
   private static final int MAX_SILENCE_MILLIS = 1_800_000;
   /** A client that ends sends a last commit, and after its refusal closes the connection without leaving the group. */
   private static final int MAX_SHUTDOWN_MILLIS = 10_000;
+  /** librdkafka numbers its requests to all coordinators in one sequence, and a former member has sent more. */
+  private static final int MAX_FIRST_JOIN_CORRELATION_ID = 5;
 
   private static final class Predecessor {
     final long startNanos;
@@ -125,21 +129,24 @@ final class Predecessors {
   }
 
   /**
-   * Records that a client joins without partitions, which it does between two batches. On a new connection it may be
-   * another client with the same hash, so it is not taken for one that may process records.
+   * Records that a client joins without partitions, which it does between two batches. On a new connection it is
+   * taken for one of the clients with its hash, and last for one that may process records.
    */
-  void recordJoin(Caller caller, JoinRequest request) {
+  void recordJoin(Caller caller, Request header, JoinRequest request) {
     Map<String, Predecessor> group = getPredecessors(request.groupId());
     if (group.isEmpty()) {
       return;
     }
     long clientHash = caller.computeClientHash(request.clientId());
     String instanceHash = Member.hashInstanceId(request.instanceId());
+    boolean mayBeNotified = mayHaveLostMemberId(caller, header);
     group.values().stream().filter(found -> caller.equals(found.caller)).findAny()
         .or(() -> group.values().stream()
-            .filter(found -> found.member.state() == KafkaMember.State.JOINING && !found.isConnected()
-                && found.member.clientHash() == clientHash && found.member.instanceHash().equals(instanceHash))
-            .findAny())
+            .filter(found -> found.member.state() == KafkaMember.State.JOINING
+                || found.member.state() == KafkaMember.State.NOTIFIED && mayBeNotified)
+            .filter(found -> !found.isConnected() && found.member.clientHash() == clientHash
+                && found.member.instanceHash().equals(instanceHash))
+            .min(Comparator.comparing(found -> found.member.state() == KafkaMember.State.NOTIFIED)))
         .ifPresent(found -> found.recordContact(caller, KafkaMember.State.JOINING, nanoClock.getAsLong()));
   }
 
@@ -169,6 +176,15 @@ final class Predecessors {
 
   void clear() {
     predecessors.clear();
+  }
+
+  /** Returns false if a join without a member id is known to be that of a new client. */
+  private static boolean mayHaveLostMemberId(Caller caller, Request header) {
+    return switch (caller.getSoftware()) {
+      case JAVA -> false;
+      case RECENT_LIBRDKAFKA, OTHER -> header.getCorrelationId() > MAX_FIRST_JOIN_CORRELATION_ID;
+      case UNNAMED -> true;
+    };
   }
 
   private Stream<Predecessor> streamInstances(Caller caller, MemberKey key) {

@@ -84,7 +84,7 @@ public final class Request extends FieldReader {
     }
   }
 
-  int getCorrelationId() {
+  public int getCorrelationId() {
     return correlationId;
   }
 
