@@ -18,7 +18,17 @@ A file on each node was rejected: a node that is emptied or joins later would la
 **Idle logs.** A log is raised by its next write, so every rule on commands applies in time. Two rules act at the start of a term
 instead: this suspension, and the [tags of epoch ids](unverifiable-tokens.md). The raise now tags a possible restore that no record has followed.
 
-**Cost.** One byte per term. A resumption before format 4 has no decision record. A node of 0.3.0 enforces no suspension, and one that
-is upgraded after the confirmation suspends the rights alone until another `access confirm`. No grant or revocation therefore depends on a suspension.
+**Mixed releases.** An independent model-run test found two gaps in this fix. A node of 0.3.0 stores state without the suspensions.
 
-**Tests.** `KafkaReadsTest`, `RestoredRightsTest.suspendsRightsOfCopyFromFormat3`, `LeaderEpochIndexTest`.
+| After its upgrade | Fix |
+| --- | --- |
+| It suspended the confirmed rights alone, and then ignored a revocation for good | No grant or revocation depends on a suspension. A confirmation is followed by a record whose token names the restore, which 0.3.0 keeps |
+| As the leader it raised the format without the suspension of Kafka reads | A replica of a restored log asks its peers for it, and a leader does so before the raise (`SuspensionRecovery`) |
+
+**Still open.** A node enforces neither suspension while it runs 0.3.0, and tells `log resume-kafka` that there is none. The raise loses the
+suspension if no peer that has it answers within 2 s. After 1,024 further changes of rights under 0.3.0, the upgraded node needs another `access confirm`.
+
+**Cost.** One byte per term. A resumption before format 4 has no decision record.
+
+**Tests.** `KafkaReadsTest`, `RestoredRightsTest.suspendsRightsOfCopyFromFormat3`, `LeaderEpochIndexTest`, `AccessPolicyTest`,
+`RestoredSuspensionTest`.

@@ -33,6 +33,7 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +51,7 @@ public final class Replica {
   private final StateMemory stateMemory;
 
   private @Nullable Sequencer sequencer;
+  private BooleanSupplier mayRaiseFormat = () -> true;
   private long announcedSegmentBytes;
   private String diskProblem = "";
   private String blobProblem = "";
@@ -173,13 +175,20 @@ public final class Replica {
     return leader == null ? createNotLeaderFailure() : leader.getMembershipChange().handleRequest(request);
   }
 
+  /** Makes proposals wait while the log's format is outdated and {@code condition} is false. */
+  public void setRaiseCondition(BooleanSupplier condition) {
+    mayRaiseFormat = condition;
+  }
+
   /** Does the work that events and time have made due. */
   public void drain() {
     raft.drain(() -> {
       stateMemory.updateUsage(raft.getWatermarks().getVisible().getIndex(), host.getNanoTime());
       Sequencer current = updateSequencer();
       if (current != null) {
-        current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
+        if (getRetention().getFormatVersion() >= host.getClusterFormat() || mayRaiseFormat.getAsBoolean()) {
+          current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
+        }
       } else if (raft.getLeaderId() != 0) {
         stateMemory.findExcessiveBytes().ifPresent(host::stopForMemory);
       }

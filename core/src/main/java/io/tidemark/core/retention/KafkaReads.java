@@ -12,7 +12,7 @@ import java.util.TreeSet;
  * Starts and ends the log's {@link KafkaReadSuspension}. Before format 4 the replicas can differ in it, because older
  * releases lack it. No entry depends on it then, and the one that raises the format replaces it by the leader's.
  */
-final class KafkaReads {
+public final class KafkaReads {
   /** An older release's restore suspends nothing if the upgrade follows after this time. */
   private static final long MAX_UPGRADE_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
 
@@ -30,12 +30,16 @@ final class KafkaReads {
     expiryMillis = image.flatMap(Image::expiryMillis);
   }
 
+  public static KafkaReads of(RetentionState state) {
+    return state.getData().kafkaReads;
+  }
+
   Optional<Image> createImage() {
     return suspension.map(found -> new Image(found, List.copyOf(resumedNames), expiryMillis));
   }
 
   /** Returns the suspension for the commits of a consumer, or with an empty {@code consumerName} for fetches. */
-  Optional<KafkaReadSuspension> findSuspension(String consumerName) {
+  public Optional<KafkaReadSuspension> findSuspension(String consumerName) {
     return suspension.filter(_ -> !resumedNames.contains(consumerName));
   }
 
@@ -60,7 +64,7 @@ final class KafkaReads {
   }
 
   /** The new suspension does not expire, and applies to all consumers. */
-  void replaceSuspension(Optional<KafkaReadSuspension> newSuspension) {
+  public void replaceSuspension(Optional<KafkaReadSuspension> newSuspension) {
     suspension = newSuspension;
     resumedNames.clear();
     expiryMillis = Optional.empty();

@@ -14,6 +14,7 @@ import io.tidemark.server.read.ReadContext;
 import io.tidemark.server.repair.GapService;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.repair.SpaceService;
+import io.tidemark.server.repair.SuspensionRecovery;
 import io.tidemark.server.repair.TrustService;
 import io.tidemark.server.retention.RetentionService;
 import io.tidemark.server.runtime.CatchUpBudget;
@@ -54,7 +55,7 @@ final class ReplicaServices {
     all = List.of(space, new ArchiveService(archive, retention::isBlobVerified), retention, repair,
         new GapService(context, owner::discardFiles),
         new TrustService(context), new LeadershipService(context), new StatusService(context),
-        new OutageReporter(context), new ReadStateService(context));
+        new OutageReporter(context), new ReadStateService(context), new SuspensionRecovery(context));
     sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerHealth());
     readerEgress = node.resources().getReaderEgress();
     recordSource = new ArchivedRecordSource(replica, archive);

@@ -147,6 +147,11 @@ final class AccessPolicy {
     return suspended;
   }
 
+  /** Returns the id of the last restore, if the rights are suspended. */
+  synchronized Optional<Long> findUnconfirmedRestore() {
+    return suspended && !restoreIds.isEmpty() ? Optional.of(restoreIds.getLast()) : Optional.empty();
+  }
+
   boolean hasRecordedRestore(long restoreId) {
     return restoreIds.contains(restoreId);
   }
@@ -240,7 +245,7 @@ final class AccessPolicy {
   }
 
   private void suspendRights(long restoreId) {
-    suspended |= grantCount + tokens.size() > 0;
+    suspended |= grantCount + tokens.size() > 0 && !recentRequests.contains(AccessRecord.getReceiptToken(restoreId));
     restoreIds = Stream.concat(restoreIds.stream(), Stream.of(restoreId))
         .skip(restoreIds.size() < REMEMBERED_RESTORE_COUNT ? 0 : 1).toList();
   }

@@ -23,6 +23,23 @@ public record AccessRecord(long token, String actor, long timeMillis, AccessChan
     this(token, actor, timeMillis, change, firstIndex, sender, Optional.empty());
   }
 
+  /**
+   * Returns a record without effect whose token says that the rights after a restore were confirmed. Older releases
+   * keep recent tokens, so a node that is upgraded later does not suspend the rights again.
+   */
+  static AccessRecord createReceipt(long restoreId, String actor, long timeMillis) {
+    return new AccessRecord(getReceiptToken(restoreId), actor, timeMillis, NO_CHANGE, 0, Optional.empty());
+  }
+
+  static long getReceiptToken(long restoreId) {
+    return ~restoreId;
+  }
+
+  /** Returns whether the record changes no right in this release. */
+  boolean isReceipt() {
+    return getEffectiveChange().equals(NO_CHANGE);
+  }
+
   /** Returns an equivalent record that every node of a cluster with {@code clusterFormat} decodes. */
   public AccessRecord adaptToFormat(int clusterFormat) {
     return clusterFormat < FormatVersion.V4

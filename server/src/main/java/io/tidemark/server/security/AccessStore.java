@@ -75,7 +75,7 @@ public final class AccessStore {
     }
     if (policy.applyRecord(offset, record, catalogFormat)) {
       modified = true;
-      if (complete) {
+      if (complete && !record.isReceipt()) {
         LOGGER.info("{} {}", record.actor(), describeChange(record.getEffectiveChange()));
       }
     }

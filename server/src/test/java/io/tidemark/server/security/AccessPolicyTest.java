@@ -14,7 +14,7 @@ class AccessPolicyTest {
   private final AccessPolicy policy = new AccessPolicy();
   private long nextOffset;
 
-  /** A node that was upgraded after the confirmation is the only one that suspends the rights again. */
+  /** A node that has missed a confirmation is the only one that suspends the rights. */
   @Test
   void appliesARevocationButNoConfirmationOfARevocableAdminWhileSuspended() {
     Grant revoked = new Grant("former", Right.READ, "orders");
@@ -27,6 +27,20 @@ class AccessPolicyTest {
     applyChange(new AccessChange.ConfirmRights(), sender);
 
     assertThat(policy.containsGrant(revoked)).isFalse();
+    assertThat(policy.isSuspended()).isTrue();
+  }
+
+  /** The node has applied the suspension and the confirmation as an older release, without effect. */
+  @Test
+  void suspendsNoRightsAfterTheReceiptOfThatRestore() {
+    applyChange(new AccessChange.AddGrant(new Grant("service", Right.READ, "orders")), Optional.empty());
+    policy.applyRecord(++nextOffset, AccessRecord.createReceipt(7, "admin", 0), FormatVersion.V3);
+
+    applyChange(new AccessChange.SuspendRights(7), Optional.empty());
+
+    assertThat(policy.hasRecordedRestore(7)).isTrue();
+    assertThat(policy.isSuspended()).isFalse();
+    applyChange(new AccessChange.SuspendRights(8), Optional.empty());
     assertThat(policy.isSuspended()).isTrue();
   }
 

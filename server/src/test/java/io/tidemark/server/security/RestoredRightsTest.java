@@ -93,6 +93,28 @@ class RestoredRightsTest {
     }
   }
 
+  /** A known issue: a backup of release 0.3.0 has no file that tells it from its original. */
+  @Test
+  void expectedToFailSuspendsRightsOfOlderBackupOnNewHosts() throws Exception {
+    Path markers = directory.resolve("markers");
+    try (var cluster = new SecureCluster(directory, 3, Map.of("marker-directory", markers.toString()))) {
+      cluster.admin.getAccess().addGrant(REVOKED_GRANT);
+      backUpNodes(cluster);
+      for (int nodeId : NODE_IDS) {
+        Files.delete(getBackupPath(cluster.getConfig(nodeId).dataDirectory()).resolve("copy-count"));
+      }
+      cluster.admin.getAccess().removeGrant(REVOKED_GRANT);
+
+      restoreNodes(cluster, () -> {
+        discardTree(directory.resolve("witness"));
+        discardTree(markers);
+      });
+
+      // This call fails once the bug is fixed.
+      assertAllowedOnEveryNode(cluster);
+    }
+  }
+
   @Test
   void keepsRightsAfterRollingMoveToOtherDisksAndPowerLossWithoutMarkers() throws Exception {
     Path markers = directory.resolve("markers");

@@ -1,0 +1,55 @@
+package io.tidemark.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidemark.core.retention.KafkaReads;
+import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.KafkaReadSuspension;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+
+/** A cluster of an older format is restored, and upgraded afterwards. */
+class RestoredSuspensionTest extends RestoreScenario {
+  @Test
+  void leaderWhoseCheckpointLacksTheSuspensionRaisesTheFormatWithThatOfItsPeers() {
+    cluster = new LargeCluster(5, 3, Map.of());
+    cluster.getNodes().forEach(SimulatedNode::kill);
+    for (SimulatedNode node : cluster.getNodes()) {
+      node.setFormatVersion(FormatVersion.V3);
+      node.start();
+    }
+    cluster.runFor(Duration.ofSeconds(10));
+    Response.LogLocation log = createLog("orders");
+    appendValue(log, "kept");
+    backUpNodes(FOUNDER_IDS);
+    appendValue(log, "lost");
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getNodes().forEach(node -> node.setFormatVersion(FormatVersion.V4));
+    restoreBackups();
+    cluster.pollUntil("the cluster has format 4",
+        () -> cluster.getNodes().stream().allMatch(node -> node.getClusterFormat() == FormatVersion.V4));
+    cluster.runFor(Duration.ofSeconds(5));
+    RetentionState leaderState =
+        getState(cluster.getNode(cluster.getNode(1).findStatus(log.logId()).orElseThrow().leaderId()), log);
+    assertThat(leaderState.getFormatVersion()).isEqualTo(FormatVersion.V3);
+    KafkaReadSuspension suspension = KafkaReads.of(leaderState).findSuspension("").orElseThrow();
+
+    // This is the state after a start from a checkpoint of an older release.
+    KafkaReads.of(leaderState).replaceSuspension(Optional.empty());
+    appendValue(log, "raises the format");
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(cluster.getNodes().stream().map(node -> getState(node, log))).allSatisfy(state -> {
+      assertThat(state.getFormatVersion()).isEqualTo(FormatVersion.V4);
+      assertThat(KafkaReads.of(state).findSuspension("")).contains(suspension);
+    });
+  }
+
+  private static RetentionState getState(SimulatedNode node, Response.LogLocation log) {
+    return node.findReplica(log.logId()).orElseThrow().getRetention();
+  }
+}
