@@ -1,16 +1,17 @@
-# Commands that free nothing filled the disk of a full log
+# Commands that free nothing can exceed the budget of a full log
 
-**Found by** reading.
+**Found by** reading. It is open.
 
-**How it showed.** The holder of a full log could reopen its consumer without end, and each opening took an entry. So did each deletion of a session that does not exist.
+**How it shows.** The holder of a full log can reopen its consumer without end, and each opening takes an entry. So does each refused checkpoint, and each deletion of a session that does not exist.
 
 **Cause.** These commands are exempt from the reserve, since a holder must be able to start and free the log.
 
-**Fix.** They are refused once commands exceed the budget by 1%, and at least 1 MiB. That takes thousands of starts without progress. A running holder's checkpoints, an operator's, evictions,
-unregistrations and the deletion of an existing session are still accepted.
+**Failed attempt** (`f9dc25c8`, reverted). It refused them once commands exceeded the budget by 1%, and at least 1 MiB. An independent model-run test then locked the real holder out in three ways:
 
-**Cost.** After that many starts, a repaired holder opens only once an operator has moved its checkpoint or raised the budget. A rate limit instead would have been no bound.
+- Sixteen failed starts of a consumer with 1,024 shards reached the limit within a minute, and nothing ended that state.
+- A replaced reader's refused checkpoints passed the check, and used up the holder's allowance.
+- After a lowered `max-bytes`, records counted as such commands.
 
-**Open.** An admin's repeated trims, evictions and changes of settings have no limit, since they are the way out. Nor has a holder's checkpoint that fails only when it is applied.
+**Next.** Refuse before the append what would fail when applied. Let a holder read and checkpoint without an entry for its opening.
 
-**Test.** `FullLogTest.commandsThatFreeNothingEndOneMebibyteBeyondTheBudget`, `SpaceLimitsTest.repeatedDeletionsOfAnUnknownSessionEndBeyondTheBudget`.
+**Test.** The expected failures `FullLogTest.expectedToFailCommandsOfAHolderStayWithinTheBudget` and `SpaceLimitsTest.expectedToFailRepeatedDeletionsOfAnUnknownSessionStayWithinTheBudget`.

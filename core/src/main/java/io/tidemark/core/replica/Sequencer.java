@@ -431,8 +431,6 @@ final class Sequencer {
     if (request != null) {
       Optional<Response> answer = state.findCachedResponse(request).or(() -> state.getRetention()
           .checkCommand(raft.getSegments(), leader.getTail().bytePosition(), request.command()))
-          .or(() -> state.getRetention().checkOverrun(raft.getSegments(), leader.getTail().bytePosition())
-              .filter(_ -> sessions.isFailingDeletion(request.command())))
           .or(() -> sessions.checkOpening(request))
           .or(() -> stateMemory.admitCommand(request, control.getSize(), raft.getMembership().voters().size()));
       if (answer.isPresent()) {

@@ -20,9 +20,6 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
   /** Of the reserve of 5%, the part that any control entry may use. */
   private static final int CONTROL_RESERVE_PERCENT = 2;
   private static final long MIN_CONTROL_RESERVE_BYTES = 256 << 10;
-  /** How far commands that free nothing may exceed the budget. A node keeps more than this free per log. */
-  private static final int OVERRUN_PERCENT = 1;
-  private static final long MIN_OVERRUN_BYTES = 1 << 20;
 
   /** Below the thresholds of eviction and refusal, so that periodic commits on an idle log cause neither. */
   private static final int METADATA_LIMIT_PERCENT = 80;
@@ -81,63 +78,21 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
     if (pinnedBytes > data.budget.getPercentage(METADATA_LIMIT_PERCENT) && changesOnlyMetadata(command)) {
       return Optional.of(createDiskFull("accepts no Kafka commit that changes only its metadata"));
     }
-    long reserveBytes = getReserveBytes();
-    long usedReserveBytes = computeUsedReserveBytes(pinnedBytes);
+    long reserveBytes = Math.max(MIN_CONTROL_RESERVE_BYTES, data.budget.getPercentage(CONTROL_RESERVE_PERCENT));
+    // Small records may still fit after a large one has started the refusal, and are no use of the reserve.
+    long usedReserveBytes = Math.min(pinnedBytes - data.budget.getRefusalBytes(),
+        data.refusal.map(refusal -> endBytePosition - refusal.bytePosition()).orElse(0L));
     // Refused producers keep opening sessions, so those leave half of the reserve to the consumers.
     boolean isReserveUsed =
         usedReserveBytes > (command instanceof SessionCommand ? reserveBytes / 2 : reserveBytes);
     if (isReserveUsed && !canReleaseSpace(command)) {
       return Optional.of(createDiskFull("accepts only commands that can free space"));
     }
-    Optional<Failure> overrun = checkOverrun().filter(_ -> isRepeatable(command));
-    if (overrun.isPresent()) {
-      return overrun;
-    }
     // The other commands can use up the whole 5% of a small log, so the holders have a reserve of the same size.
     boolean isBeyondBudget = usedReserveBytes > 2 * reserveBytes && pinnedBytes > data.getGrantedBytes();
     return isBeyondBudget && command instanceof ConsumerCommand.Checkpoint checkpoint
         ? checkCheckpointDistance(checkpoint)
         : Optional.empty();
-  }
-
-  /** Returns the refusal of a command that frees nothing, if such commands have taken all the space that they may. */
-  Optional<Failure> checkOverrun() {
-    if (data.refusal.isEmpty()) {
-      return Optional.empty();
-    }
-    long pinnedBytes = data.getUsedBytes(segments, data.getPinnedOffset(), endBytePosition);
-    long overrunBytes = Math.min(pinnedBytes - data.getGrantedBytes(),
-        computeUsedReserveBytes(pinnedBytes) - 2 * getReserveBytes());
-    return overrunBytes > Math.max(MIN_OVERRUN_BYTES, data.budget.getPercentage(OVERRUN_PERCENT))
-        ? Optional.of(createDiskFull("has taken too many commands that freed no space, and opens no consumer"))
-        : Optional.empty();
-  }
-
-  private long getReserveBytes() {
-    return Math.max(MIN_CONTROL_RESERVE_BYTES, data.budget.getPercentage(CONTROL_RESERVE_PERCENT));
-  }
-
-  /** Small records may still fit after a large one has started the refusal, and are no use of the reserve. */
-  private long computeUsedReserveBytes(long pinnedBytes) {
-    return Math.min(pinnedBytes - data.budget.getRefusalBytes(),
-        data.refusal.map(refusal -> endBytePosition - refusal.bytePosition()).orElse(0L));
-  }
-
-  /** Returns whether a client without the right {@code admin} can send the command without end, and free nothing. */
-  private boolean isRepeatable(Command command) {
-    return switch (command) {
-      case ConsumerCommand.Checkpoint checkpoint -> checkpoint.epoch() != ConsumerCommand.Checkpoint.ANY_EPOCH
-          && findHolder(checkpoint.name()).filter(holder -> holder.epoch() != checkpoint.epoch()).isPresent();
-      case ConsumerCommand.EvictConsumer _ -> false;
-      case ConsumerCommand.UnregisterConsumer unregister -> data.consumers.keySet().stream()
-          .noneMatch(
-              name -> name.equals(unregister.name()) || ShardNames.getConsumerName(name).equals(unregister.name()));
-      case ConsumerCommand _ -> true;
-      case SnapshotCommand.PublishExternalSnapshot publish -> data.snapshots
-          .findNewest(publish.kind().isEmpty() ? SnapshotInfo.DEFAULT_KIND : publish.kind())
-          .filter(newest -> newest.offset() >= publish.offset()).isPresent();
-      default -> false;
-    };
   }
 
   /** A snapshot of such a kind permits no cut, which only a filtered consumer expects. */

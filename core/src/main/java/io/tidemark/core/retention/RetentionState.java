@@ -378,11 +378,6 @@ public final class RetentionState {
         : new Admission(data, segments, endBytePosition).checkCommand(command);
   }
 
-  /** Like {@link #checkCommand}, for a command that is known to free nothing. */
-  public Optional<Failure> checkOverrun(SegmentTable segments, long endBytePosition) {
-    return new Admission(data, segments, endBytePosition).checkOverrun();
-  }
-
   /**
    * Returns whether {@code command} is a checkpoint that would succeed directly after {@code tail} and change nothing.
    * It must name an epoch, because no entry remembers its token, and a late copy must not undo a rewind.

@@ -33,6 +33,8 @@ final class Session {
       List<BatchRefusals> refusals, int windowBatches) {}
 
   static final int FIXED_HEAP_BYTES = 700;
+  /** Appends add up to 20 runs to a name without a check, so it counts at least 8 from its opening. */
+  private static final int MIN_NAMED_ELEMENT_COUNT = 8;
   private static final int ELEMENT_HEAP_BYTES = 64;
 
   private final long sessionId;
@@ -173,7 +175,8 @@ final class Session {
   /** Returns about the heap of the session and its entries in the table, without the refused conditions. */
   long estimateHeapBytes() {
     return FIXED_HEAP_BYTES + 2L * (name.length() + owner.length())
-        + (long) ELEMENT_HEAP_BYTES * (numbers.runs().size() + refusals.size());
+        + (long) ELEMENT_HEAP_BYTES * Math.max(name.isEmpty() ? 0 : MIN_NAMED_ELEMENT_COUNT,
+            numbers.runs().size() + refusals.size());
   }
 
   boolean isFenced() {

@@ -6,7 +6,6 @@ import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
-import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
@@ -142,15 +141,6 @@ public final class SessionTable {
       case SessionCommand.CloseSession close -> closeSession(close.sessionId());
       case SessionCommand.DeleteSession delete -> deleteSession(delete);
     };
-  }
-
-  /** Returns whether {@code command} names a session to delete that does not exist. */
-  public boolean isFailingDeletion(Command command) {
-    if (!(command instanceof SessionCommand.DeleteSession delete)) {
-      return false;
-    }
-    Session session = sessionsByName.get(delete.name());
-    return session == null || delete.sessionId() != 0 && delete.sessionId() != session.getSessionId();
   }
 
   /** Refuses an opening if another has taken its name since the index in its precondition. Only the leader checks. */
@@ -321,7 +311,7 @@ public final class SessionTable {
   /** The caller adds the decision to the response. */
   private Response deleteSession(SessionCommand.DeleteSession command) {
     Session session = sessionsByName.get(command.name());
-    if (session == null || isFailingDeletion(command)) {
+    if (session == null || command.sessionId() != 0 && command.sessionId() != session.getSessionId()) {
       return Failure.of(ErrorCode.UNKNOWN_SESSION, "session " + Names.quote(command.name())
           + (session == null ? " does not exist" : " has id " + session.getSessionId() + ", not " + command.sessionId())
           + "; see 'tidemark session list'");

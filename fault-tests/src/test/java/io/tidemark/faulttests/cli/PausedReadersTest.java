@@ -18,12 +18,16 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read proxy with its default memory, most of whose readers have stopped reading their sockets. */
 @Tag("long")
@@ -34,7 +38,6 @@ class PausedReadersTest {
   private static final int FETCH_BYTES = 4 << 20;
   private static final byte[] VALUE = new byte[1_000];
   private static final int LARGE_RECORD_COUNT = 12;
-  private static final int LARGE_VALUE_BYTES = (16 << 20) - 200;
   private static final long MAX_RESIDENT_KIB = 512 << 10;
 
   private final TestCluster cluster =
@@ -63,13 +66,14 @@ class PausedReadersTest {
     assertThat(readPeakResidentKib()).isLessThan(MAX_RESIDENT_KIB);
   }
 
-  /** These readers fill the cursors and the quota for outgoing records, so the caches must yield their memory. */
-  @Test
-  void proxyStaysWithinItsDirectMemoryWithReadersOfTheLargestRecords() throws IOException {
+  /** The largest records test the limit on cursors, and the others the accounting of what those fetch repeatedly. */
+  @ParameterizedTest
+  @ValueSource(ints = {3_500_000, (16 << 20) - 200})
+  void proxyStaysWithinItsDirectMemoryWithReadersOfLargeRecords(int valueBytes) throws IOException {
     largeLogId = cluster.getClient().getAdmin().createLog("images", Map.of("max-record-bytes", "16MiB")).logId();
     try (AppendSession session = cluster.getClient().openSession("images")) {
       for (int index = 0; index < LARGE_RECORD_COUNT; index++) {
-        var _ = session.append(null, new byte[LARGE_VALUE_BYTES]);
+        var _ = session.append(null, new byte[valueBytes]);
       }
     }
 
@@ -92,6 +96,8 @@ class PausedReadersTest {
         }
         if (step >= STEP_COUNT / 2 && largeLogId != 0) {
           addPausedReadersOfLargeRecord(step % LARGE_RECORD_COUNT);
+          // The proxy disconnects paused readers after 2 s, and this load must outlast several such rounds.
+          LockSupport.parkNanos(Duration.ofMillis(150).toNanos());
         }
       }
       try (LogReader lateReader = openReader(endOffset / 2)) {

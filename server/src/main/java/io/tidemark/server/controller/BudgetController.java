@@ -40,6 +40,8 @@ final class BudgetController {
   /** Fewer routine reports get their round after this many of the usual intervals. */
   private static final int ROUTINE_DELAY_FACTOR = 30;
   private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** An upload below this fraction of a neighbor's budget would postpone no eviction noticeably. */
+  private static final int MIN_RECLAIMED_DIVISOR = 20;
   private static final int MAX_CALL_COUNT = 250;
   /** A log that has not reported to a new controller within this time is asked for its use. */
   private static final long REPORT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -166,7 +168,7 @@ final class BudgetController {
       return isFenced;
     };
     List<TrackedLog> uploaders =
-        tracked.stream().filter(log -> !log.isUnavailable() && log.getUsage().silentUploadBytes() > 0).toList();
+        tracked.stream().filter(log -> log.getReclaimableBytes() > 0).toList();
     for (int index = 0; index < tracked.size(); index++) {
       SpaceDivision.Allocation allocation = reclaimSilentUploads(tracked.get(index), allocations.get(index), uploaders);
       adjustBudget(tracked.get(index), allocation, mayGrow, mayShrink);
@@ -212,10 +214,11 @@ final class BudgetController {
   /** Aborts the silent uploads of the neighbors of a log that lacks space. That log then waits, and does not evict. */
   private SpaceDivision.Allocation reclaimSilentUploads(TrackedLog log, SpaceDivision.Allocation allocation,
       List<TrackedLog> uploaders) {
-    if (uploaders.isEmpty() || !log.needsMoreThan(allocation.targetBytes())) {
+    if (uploaders.isEmpty() || !log.isAboutToEvict(allocation.targetBytes())) {
       return allocation;
     }
     List<TrackedLog> neighbors = uploaders.stream().filter(uploader -> !uploader.equals(log)
+        && uploader.getReclaimableBytes() >= allocation.targetBytes() / MIN_RECLAIMED_DIVISOR
         && !Collections.disjoint(uploader.getEntry().listHosts(), log.getEntry().listHosts())).toList();
     neighbors.forEach(neighbor -> callLog(neighbor, null, new Query.GetUsage(true), true));
     return new SpaceDivision.Allocation(allocation.targetBytes(), allocation.nextBytes(),

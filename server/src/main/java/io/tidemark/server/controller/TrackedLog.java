@@ -11,6 +11,7 @@ import java.util.concurrent.TimeUnit;
 /** What the controller knows about one log besides its catalog entry: its leader, its use and its budget. */
 final class TrackedLog {
   private static final long PEAK_LIFETIME_NANOS = TimeUnit.HOURS.toNanos(6);
+  private static final int UPLOAD_TIMEOUT_SECONDS = 30;
 
   private LogMetadata entry;
   private RetentionResponse.Usage usage;
@@ -233,10 +234,21 @@ final class TrackedLog {
     return SpaceDivision.computeRequiredBytes(usage.maxBytes(), getBudgetBytes(), usage.pinnedBytes());
   }
 
-  /** Returns whether a sharing log would be near its eviction threshold, or refuse a request, with this budget. */
-  boolean needsMoreThan(long budgetBytes) {
-    return usage.maxBytes() == 0 && !isUnavailable() && (usage.requestedBytes() > budgetBytes
-        || SpaceDivision.computeRequiredBytes(0, Long.MAX_VALUE, usage.pinnedBytes()) > budgetBytes);
+  /**
+   * Returns whether a sharing log would reach its eviction threshold with this budget before a silent upload times out.
+   * A log that refuses appends has nobody left to evict.
+   */
+  boolean isAboutToEvict(long budgetBytes) {
+    return usage.maxBytes() == 0 && !isUnavailable() && usage.appendBytesPerSecond() > 0
+        && usage.pinnedBytes() < 0.94 * (double) usage.budgetBytes()
+        && usage.pinnedBytes() + (double) usage.appendBytesPerSecond() * UPLOAD_TIMEOUT_SECONDS > 0.9
+            * (double) budgetBytes;
+  }
+
+  /** Returns what aborting the silent uploads would free for other logs. The space within max-bytes is not shared. */
+  long getReclaimableBytes() {
+    return isUnavailable() ? 0
+        : Math.clamp(usage.budgetBytes() - usage.maxBytes(), 0, usage.silentUploadBytes());
   }
 
   /** {@code shortageBytes} is what the log's nodes lack; a fixed log releases it from its excess. */

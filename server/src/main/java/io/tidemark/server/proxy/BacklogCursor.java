@@ -28,6 +28,8 @@ final class BacklogCursor implements SubscriptionListener {
   /** The cursor holds up to 1.5 windows, and its stripes two more. */
   static final int LARGE_WINDOW_BYTES = 8 << 20;
   static final int SMALL_WINDOW_BYTES = 1 << 20;
+  /** A cursor holds two messages, so it counts as one more cursor for each multiple of this size. */
+  static final int LARGE_CHUNK_BYTES = 5 << 18;
 
   private static final long MAX_WAIT_BUDGET_NANOS = TimeUnit.SECONDS.toNanos(4);
   /** Waiting for another cursor never spends this part, which covers the jitter of the readers. */
@@ -116,7 +118,7 @@ final class BacklogCursor implements SubscriptionListener {
   /** Returns whether its readers are sequential, and limited by a small window. */
   boolean needsLargeWindow() {
     return isOpen() && !isLarge() && receivedBytes >= 4L * SMALL_WINDOW_BYTES && starvedFraction > 0.25
-        && lastChunkBytes < LARGE_WINDOW_BYTES / 2;
+        && lastChunkBytes < LARGE_CHUNK_BYTES;
   }
 
   /** Returns the size of the latest message. A batch is sent whole, so that can exceed any window. */

@@ -21,8 +21,8 @@ import java.util.function.Predicate;
  */
 final class BacklogCursors {
   private static final int MAX_OPEN_COUNT = 10;
-  /** A cursor of large batches counts as one more for each multiple of this size. It holds two such batches. */
-  private static final int CHUNK_BYTES_PER_CURSOR = 7 << 19;
+  /** Lets two cursors be open whatever their batches. */
+  private static final int MAX_WEIGHT = MAX_OPEN_COUNT / 2;
   private static final int MAX_LARGE_COUNT = 2;
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   /** The time that readers have to take their records before the cursor is closed in favor of another. */
@@ -82,7 +82,7 @@ final class BacklogCursors {
   /** Closes other cursors if the batches turn out to be larger than was assumed at their opening. */
   private void onChunkAdded(BacklogCursor advanced) {
     mergeCursors(advanced);
-    if (advanced.getLastChunkBytes() >= CHUNK_BYTES_PER_CURSOR) {
+    if (advanced.getLastChunkBytes() >= BacklogCursor.LARGE_CHUNK_BYTES) {
       for (BacklogCursor other : listOpenCursors().reversed()) {
         if (!other.equals(advanced) && sumWeights(listOpenCursors()) > MAX_OPEN_COUNT) {
           other.closeSubscription();
@@ -94,9 +94,11 @@ final class BacklogCursors {
   /** A cursor is expected to get batches as large as those of any cursor of its log. */
   private int sumWeights(List<BacklogCursor> counted) {
     List<BacklogCursor> oversized =
-        cursors.stream().filter(cursor -> cursor.getLastChunkBytes() >= CHUNK_BYTES_PER_CURSOR).toList();
-    return counted.stream().mapToInt(cursor -> 1 + oversized.stream().filter(other -> other.log.equals(cursor.log))
-        .mapToInt(BacklogCursor::getLastChunkBytes).max().orElse(0) / CHUNK_BYTES_PER_CURSOR).sum();
+        cursors.stream().filter(cursor -> cursor.getLastChunkBytes() >= BacklogCursor.LARGE_CHUNK_BYTES).toList();
+    return counted.stream()
+        .mapToInt(cursor -> Math.min(MAX_WEIGHT, 1 + oversized.stream().filter(other -> other.log.equals(cursor.log))
+            .mapToInt(BacklogCursor::getLastChunkBytes).max().orElse(0) / BacklogCursor.LARGE_CHUNK_BYTES))
+        .sum();
   }
 
   /** Makes the readers of the cursors that {@code advanced} has passed continue on it, unless those are faster. */

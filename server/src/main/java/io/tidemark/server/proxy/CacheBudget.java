@@ -26,6 +26,11 @@ final class CacheBudget {
   void addEntry(Object owner, int payloadBytes, Runnable evict) {
     entries.add(new Entry(owner, payloadBytes + ENTRY_OVERHEAD_BYTES, evict));
     usedBytes += payloadBytes + ENTRY_OVERHEAD_BYTES;
+    evictExcess();
+  }
+
+  /** Also call it periodically, since no entry can arrive while the memory is exhausted. */
+  void evictExcess() {
     while (usedBytes > capacityBytes || usedBytes > capacityBytes / 4 && isMemoryLow.getAsBoolean()) {
       Entry oldest = entries.remove();
       usedBytes -= oldest.sizeBytes();

@@ -235,6 +235,12 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
     return true;
   }
 
+  /** A cursor fetches a new copy each time, while paused readers still hold the earlier ones. */
+  @Override
+  public boolean hasSingleCopy(long offset) {
+    return cache.containsOffset(offset);
+  }
+
   @Override
   public boolean prepareRead(long offset, Consumer<Boolean> onDone) {
     if (offset >= tracker.getReceivedOffset()) {

@@ -33,6 +33,8 @@ public final class ReadProxy {
   private static final int READ_STALL_SECONDS = 2;
   /** The uses of direct memory are each bounded, but cannot all reach their bounds together. */
   private static final double MAX_POOL_FRACTION = 0.875;
+  /** For what no share counts: the classes, the connections, and decompressed batches of the largest size. */
+  private static final long UNSHARED_HEAP_BYTES = 32 << 20;
   static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   /** Stripes from peers get four times this, which covers 0.4 s of a 150 MB/s log. */
   static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
@@ -58,8 +60,10 @@ public final class ReadProxy {
             new SplittableRandom(random.nextLong()));
     backlogClient = new AsyncClient(network, loop, config.bootstrap(),
         options.readWindowBytes(BacklogCursor.LARGE_WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));
+    var sharedLimits = new ResourceLimits(Math.max(limits.heapBytes() / 2, limits.heapBytes() - UNSHARED_HEAP_BYTES),
+        limits.directBytes(), limits.descriptorCount());
     // A proxy takes no batches, and its caches need most of a node's share for those.
-    resources = new NodeResources(limits, loop, READ_STALL_SECONDS, limits.directBytes() / 32);
+    resources = new NodeResources(sharedLimits, loop, READ_STALL_SECONDS, limits.directBytes() / 32);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
     announcer = new Announcer(client);
     BooleanSupplier isMemoryLow = () -> network.getAllocator() instanceof ByteBufAllocatorMetricProvider pool
@@ -131,6 +135,8 @@ public final class ReadProxy {
 
   private void runTick() {
     if (!stopped) {
+      context.cacheBudget().evictExcess();
+      context.stripeBudget().evictExcess();
       logs.onTick(context.getEventLoop().getNanoTime());
       context.getEventLoop().schedule(TICK_INTERVAL_NANOS, this::runTick);
     }

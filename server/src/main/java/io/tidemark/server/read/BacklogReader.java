@@ -53,7 +53,8 @@ final class BacklogReader {
       return;
     }
     if (source.isCached(offset)) {
-      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result, true));
+      boolean hasSingleCopy = source.hasSingleCopy(offset);
+      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result, hasSingleCopy));
       return;
     }
     List<RecordChunk> recentChunks = RecordChunk.retainPrefix(recentReads.findChunks(offset), request.maxBytes());

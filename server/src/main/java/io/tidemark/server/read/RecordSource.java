@@ -94,6 +94,11 @@ public interface RecordSource {
   /** Returns whether a read of {@code offset} needs no disk, so that it is neither queued nor charged to a budget. */
   boolean isCached(long offset);
 
+  /** Returns whether all reads of a cached {@code offset} get the same buffer, whose memory then counts only once. */
+  default boolean hasSingleCopy(long offset) {
+    return true;
+  }
+
   /**
    * Returns the lowest offset from which the source serves a stripe. One that fetches older records from another source
    * refuses them, since it would fetch all other slots too.

@@ -64,6 +64,7 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final CampaignLimiter.Permit campaignPermit;
   private final SleepController sleep;
   private final Runnable scrubTurn;
+  private final StateOverflow stateOverflow;
   private boolean closed;
   private boolean failed;
   private boolean drainQueued;
@@ -83,6 +84,7 @@ final class ReplicaIncarnation implements ReplicaHost {
     this.owner = owner;
     this.setup = setup;
     eventLoop = setup.loop().eventLoop();
+    stateOverflow = new StateOverflow(owner, setup);
     NodeConfig config = setup.config();
     timeouts = config.getTimeouts();
     LogDescriptor descriptor = setup.descriptor();
@@ -350,8 +352,7 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   @Override
   public void stopForMemory(long stateBytes) {
-    setup.services().resources().getReplicaLimit().excludeReplica(setup.descriptor().logId(), stateBytes);
-    owner.restart(RetriableProblems.STATE_OVERFLOW);
+    stateOverflow.checkLeader(this, stateBytes);
   }
 
   @Override

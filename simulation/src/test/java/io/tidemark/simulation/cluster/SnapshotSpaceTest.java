@@ -181,6 +181,25 @@ class SnapshotSpaceTest extends ControllerScenario {
     assertThat(getFloorOffset(log)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0", "8MiB"})
+  @Tag("long")
+  void fullLogAbortsNoPausedUploadOfItsNeighbor(String maxBytes) {
+    Response.LogLocation uploading = cluster.createLog("payments",
+        maxBytes.equals("0") ? POSITION_POLICY : Map.of("max-bytes", maxBytes));
+    var begin = new SnapshotCommand.BeginSnapshot(0, "ledger", 3 << 19);
+    Response.LogLocation full = cluster.createLog("events", POSITION_POLICY);
+    commitCommand(full, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
+    cluster.awaitResult(cluster.getClient().uploadSnapshot(uploading, 0, "ledger", new byte[3 << 19]));
+    assertThatThrownBy(() -> appendBytes(full, 32 << 20)).hasMessageContaining("refuses appends");
+
+    commitCommand(uploading, begin);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    var leader = cluster.awaitLeader(uploading.logId()).findReplica(uploading.logId()).orElseThrow();
+    assertThat(leader.getRetention().getSnapshots().listUploads()).hasSize(1);
+  }
+
   private Response.LogLocation appendBesideAbandonedUpload(int mebibyteCount) {
     Response.LogLocation uploading = cluster.createLog("payments", POSITION_POLICY);
     Response.LogLocation log = createPinnedLog();

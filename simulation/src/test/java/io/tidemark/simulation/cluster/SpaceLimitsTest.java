@@ -20,17 +20,17 @@ import org.junit.jupiter.api.Test;
 class SpaceLimitsTest extends ControllerScenario {
   private static final Map<String, String> POSITION_POLICY = Map.of("snapshot-policy", "position");
 
+  /** A known issue: each deletion takes an entry, although it frees nothing. */
   @Test
-  void repeatedDeletionsOfAnUnknownSessionEndBeyondTheBudget() {
+  void expectedToFailRepeatedDeletionsOfAnUnknownSessionStayWithinTheBudget() {
     startCluster(3, Map.of());
     Response.LogLocation log = cluster.createLog("orders", Map.of("max-bytes", "1MiB", "snapshot-policy", "position"));
     commitCommand(log, new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
-    commitCommand(log, new SessionCommand.OpenSession("finished"));
     assertThatThrownBy(() -> appendBytes(log, 1 << 20)).hasMessageContaining("refuses appends");
     var deletion = new SessionCommand.DeleteSession("unknown", "x".repeat(1000), 0);
 
     Response response = Response.DONE;
-    for (int token = 1; token <= 2500; token++) {
+    for (int token = 1; token <= 500; token++) {
       response = cluster.awaitResult(cluster.getClient().sendRequest(cluster.awaitLeader(log.logId()),
           new LogRequest.Control(log.logId(), token, "operator", deletion,
               cluster.getCommittedLog(log.logId()).getCommitIndex() + 1),
@@ -38,8 +38,9 @@ class SpaceLimitsTest extends ControllerScenario {
     }
 
     assertThat(response).isInstanceOfSatisfying(Failure.class,
-        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.DISK_FULL));
-    commitCommand(log, new SessionCommand.DeleteSession("finished", "test", 0));
+        failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNKNOWN_SESSION));
+    assertThat(cluster.awaitLeader(log.logId()).findStatus(log.logId()).orElseThrow().usedBytes())
+        .isGreaterThan(5 << 18);
     commitCommand(log, new ConsumerCommand.UnregisterConsumer("audit"));
     cluster.runFor(Duration.ofSeconds(2));
     appendBytes(log, 1 << 16);

@@ -180,7 +180,7 @@ class StateSizeTest extends MoveScenario {
     }
     cluster.runFor(Duration.ofSeconds(30));
 
-    for (int round = 0; round < 20; round++) {
+    for (int round = 0; round < 15; round++) {
       String prefix = "job-" + round + "-";
       assertThat(openSessions("operator", IntStream.range(0, 20).mapToObj(index -> prefix + index).toList()))
           .allMatch(SessionResponse.SessionOpened.class::isInstance);
@@ -239,6 +239,21 @@ class StateSizeTest extends MoveScenario {
     nodeE.setResourceLimits(ResourceLimits.UNLIMITED);
     restartNode(nodeE);
     cluster.awaitConvergence(logId);
+  }
+
+  @Test
+  void stopsNoFollowerThatHasTheHeapOfItsLeader() {
+    IntStream.range(0, 20).forEach(round -> openSessions("operator",
+        IntStream.range(0, 100).mapToObj(index -> "job-" + round + "-" + index).toList()));
+
+    cluster.getMembers(logId)
+        .forEach(node -> node.setResourceLimits(new ResourceLimits(HEAP_BYTES, Long.MAX_VALUE, Long.MAX_VALUE)));
+    losePowerAndRestartAll();
+    cluster.runFor(OBSERVATION_TIME);
+
+    producer.appendRecord();
+    cluster.awaitConvergence(logId);
+    assertThat(getBudget(nodeE).getUsedBytes()).isGreaterThan(4 * getBudget(nodeE).getLimitBytes());
   }
 
   private Response commitOrRefuse(Command command) {
