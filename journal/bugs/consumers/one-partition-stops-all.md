@@ -19,3 +19,8 @@ one in its state. A consumer that does not follow the log now reads the partitio
 threw `IllegalArgumentException` for a partition that was not open yet, and now throw that partition's failure.
 Two instances that had deferred different partitions fenced each other, so partition 0 is now opened first and never deferred.
 A read without a consumer now defers a partition too, also partition 0. One from the end cannot: a later opening would skip the records in between.
+
+**Open: instances need partition 0,** which assigns their shards. An attempt let an instance keep its lease while its renewals get `NO_QUORUM`. The script of that known issue then passed, but two instances held the same shards
+in `ShardTest.instanceThatReachesOnlyACutOffFollowerLosesItsShards`: an instance cannot tell an outage from its own isolation. A fix needs a lease from each partition's own leader.
+
+**Open: assignors with user data,** such as that of Kafka Streams, can repeat the assignment there, so no partition is withheld from them (`WithheldPartitionsTest`).

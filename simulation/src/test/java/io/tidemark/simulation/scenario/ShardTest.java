@@ -4,12 +4,15 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.ShardMembership;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.model.RecordFilter;
+import io.tidemark.simulation.cluster.SimulatedClient;
+import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.invariant.CommittedLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -75,6 +78,22 @@ class ShardTest extends Scenario {
     }
 
     assertThat(pollInstances()).containsExactly(0, SHARD_COUNT);
+  }
+
+  /** To this instance, the log looks as if it had no majority. */
+  @Test
+  void instanceThatReachesOnlyACutOffFollowerLosesItsShards() {
+    SimulatedClient cutOff = cluster.createClient(ClientOptions.builder());
+    instances.add(new ShardMembership(cutOff.getAsyncClient(), log, "indexer", SHARD_COUNT));
+    instances.getFirst().join();
+    joinInstances(1);
+
+    for (SimulatedNode node : List.of(nodeA, nodeB, nodeC, nodeD)) {
+      cluster.getNetwork().cutLink(cutOff.getHostId(), node.getNodeId());
+      cluster.getNetwork().cutLink(nodeE.getNodeId(), node.getNodeId());
+    }
+
+    runUntil("the takeover", () -> pollInstances().equals(List.of(0, SHARD_COUNT)));
   }
 
   @Test
