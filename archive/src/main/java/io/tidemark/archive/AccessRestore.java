@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  */
 public final class AccessRestore {
   private static final Codec<ArchivedAccess> CODEC = Codec.of(ArchivedAccess.class);
+  private static final String RESTORED_DIRECTORY = "@restored-access/";
+  private static final String UNCONFIRMED_DIRECTORY = "@unconfirmed-access/";
 
   private final ArchiveReader reader;
   private final ObjectStore store;
@@ -33,6 +35,12 @@ public final class AccessRestore {
     /** Returns the selection of an operator who has confirmed the rights that the archive cannot verify. */
     public Selection confirmRights() {
       return new Selection(unrefuted, unrefuted, archived, timeMillis);
+    }
+
+    /** Returns the grants and tokens that only {@link #confirmRights} selects. */
+    public ArchivedAccess getUnconfirmed() {
+      return new ArchivedAccess(unrefuted.grants().stream().filter(grant -> !current.grants().contains(grant)).toList(),
+          unrefuted.tokens().stream().filter(token -> !current.tokens().contains(token)).toList(), List.of());
     }
   }
 
@@ -74,15 +82,40 @@ public final class AccessRestore {
 
   /** Returns the rights that earlier restores from this archive gave to the target. */
   public List<ArchivedAccess> listRestoredAccess() {
-    return (targetUuid.isEmpty() ? List.<String>of() : listNames(getRecordDirectory())).stream()
-        .map(name -> ArchiveReader.awaitResult(SealedObjects.readValue(store, getRecordDirectory() + name, CODEC)))
-        .toList();
+    return readRecords(RESTORED_DIRECTORY);
   }
 
   /** Records that the target has received {@code access}. */
   public void recordRestoredAccess(ArchivedAccess access) {
+    putRecord(RESTORED_DIRECTORY, access);
+  }
+
+  /** Returns the rights that earlier restores into the target omitted for lack of a confirmation. */
+  public ArchivedAccess readUnconfirmedAccess() {
+    List<ArchivedAccess> records = readRecords(UNCONFIRMED_DIRECTORY);
+    return new ArchivedAccess(records.stream().flatMap(access -> access.grants().stream()).distinct().toList(),
+        records.stream().flatMap(access -> access.tokens().stream()).distinct().toList(), List.of());
+  }
+
+  /** Records that a later confirmation may give {@code access} to the target. */
+  public void recordUnconfirmedAccess(ArchivedAccess access) {
+    putRecord(UNCONFIRMED_DIRECTORY, access);
+  }
+
+  private List<ArchivedAccess> readRecords(String directory) {
+    return listRecordKeys(directory).stream()
+        .map(key -> ArchiveReader.awaitResult(SealedObjects.readValue(store, key, CODEC))).toList();
+  }
+
+  private List<String> listRecordKeys(String directory) {
+    String prefix = directory + targetUuid + "/";
+    return targetUuid.isEmpty() ? List.of() : listNames(prefix).stream().map(name -> prefix + name).toList();
+  }
+
+  private void putRecord(String directory, ArchivedAccess access) {
     if (!targetUuid.isEmpty() && !access.hasSameContent(ArchivedAccess.EMPTY)) {
-      ArchiveReader.awaitResult(SealedObjects.putValue(store, getRecordDirectory() + UUID.randomUUID(), CODEC, access));
+      ArchiveReader
+          .awaitResult(SealedObjects.putValue(store, directory + targetUuid + "/" + UUID.randomUUID(), CODEC, access));
     }
   }
 
@@ -117,7 +150,7 @@ public final class AccessRestore {
   private List<String> listSiteUuids(String clusterId, List<Manifest> manifests) {
     Set<String> uuids = manifests.stream().map(manifest -> manifest.access().clusterUuid()).collect(Collectors.toSet());
     return listNames(SiteAccess.DIRECTORY + clusterId + "/").stream().filter(uuid -> uuids.contains(uuid)
-        || uuids.contains("") && (!uuid.equals(targetUuid) || listNames(getRecordDirectory()).isEmpty())).toList();
+        || uuids.contains("") && (!uuid.equals(targetUuid) || !isTargetSuccessor())).toList();
   }
 
   /** Release 0.3.0 wrote no {@link SiteAccess}, so only the manifests of other logs show revocations. */
@@ -146,8 +179,8 @@ public final class AccessRestore {
     }
   }
 
-  private String getRecordDirectory() {
-    return "@restored-access/" + targetUuid + "/";
+  private boolean isTargetSuccessor() {
+    return !listRecordKeys(RESTORED_DIRECTORY).isEmpty() || !listRecordKeys(UNCONFIRMED_DIRECTORY).isEmpty();
   }
 
   private List<String> listNames(String directory) {

@@ -95,14 +95,6 @@ public final class ArchiveReader {
     return !awaitResult(store.listNames(directory, "", 1)).isEmpty();
   }
 
-  /** Returns the instances from which the cluster {@code clusterId} has restored a log that it has not deleted. */
-  public List<Manifest> listRestoredSources(String logName, String clusterId) {
-    return listManifests(logName, (_, _) -> {}).stream()
-        .filter(manifest -> manifest.keys().isOfCluster(clusterId) && !manifest.deleted())
-        .flatMap(manifest -> findRestorePoint(manifest).stream()).map(RestorePoint::source).distinct()
-        .flatMap(source -> findManifest(source).stream()).toList();
-  }
-
   /** Selects as an {@link InstanceSelector} does. {@code instance} may be empty. */
   public Manifest selectManifest(String logName, String instance) {
     return new InstanceSelector(this, instance.isEmpty() ? List.of() : List.of(instance)).selectManifest(logName);

@@ -44,6 +44,9 @@ final class AccessRestorer {
 
   /** Restores the grants on the logs of {@code manifests}, and their users' tokens and quotas. */
   void restoreSiteAccess(List<Manifest> manifests) {
+    if (confirmsRights) {
+      restoreConfirmed(restore.readUnconfirmedAccess());
+    }
     AccessRestore.Selection selection = selectAccess(manifests);
     if (selection.archived().grants().isEmpty()) {
       return;
@@ -55,6 +58,35 @@ final class AccessRestorer {
     restoreQuotas(selection, existing, earlier);
     restoreTokens(selection, existing, earlier);
     restore.recordRestoredAccess(selection.current());
+    restore.recordUnconfirmedAccess(selection.getUnconfirmed());
+  }
+
+  /** Restores the grants on an existing log that its restore omitted as unconfirmed. Returns whether there were any. */
+  boolean confirmLogAccess(String logName) {
+    ArchivedAccess access = limitAccess(restore.readUnconfirmedAccess(), logName);
+    restoreConfirmed(access);
+    return !access.grants().isEmpty();
+  }
+
+  private void restoreConfirmed(ArchivedAccess access) {
+    var selection = new AccessRestore.Selection(access, access, access, 0);
+    AccessList existing = admin.listAccess();
+    List<ArchivedAccess> earlier = restore.listRestoredAccess();
+    restoreGrants(selection, existing, earlier, UnaryOperator.identity());
+    restoreTokens(selection, existing, earlier);
+    restore.recordRestoredAccess(access);
+  }
+
+  /** Returns only the grants of {@code access} on {@code logName}, each limited to it. */
+  private static ArchivedAccess limitAccess(ArchivedAccess access, String logName) {
+    return new ArchivedAccess(
+        access.grants().stream().filter(grant -> Grant.matchesPattern(grant.logPattern(), logName))
+            .map(grant -> limitGrant(grant, logName)).distinct().toList(),
+        List.of(), List.of());
+  }
+
+  private static Grant limitGrant(Grant grant, String logName) {
+    return new Grant(grant.user(), grant.right(), logName, grant.consumerPattern());
   }
 
   /**
@@ -69,7 +101,7 @@ final class AccessRestorer {
     }
     printTime(selection);
     String logName = Partitions.getLogName(manifest.keys().logName());
-    UnaryOperator<Grant> limitToLog = grant -> new Grant(grant.user(), grant.right(), logName, grant.consumerPattern());
+    UnaryOperator<Grant> limitToLog = grant -> limitGrant(grant, logName);
     List<Grant> added = restoreGrants(selection, admin.listAccess(), restore.listRestoredAccess(), limitToLog);
     try {
       createLog.run();
@@ -80,8 +112,8 @@ final class AccessRestorer {
       }
       throw e;
     }
-    restore.recordRestoredAccess(
-        new ArchivedAccess(selection.current().grants().stream().map(limitToLog).toList(), List.of(), List.of()));
+    restore.recordRestoredAccess(limitAccess(selection.current(), logName));
+    restore.recordUnconfirmedAccess(limitAccess(selection.getUnconfirmed(), logName));
   }
 
   private AccessRestore.Selection selectAccess(List<Manifest> manifests) {

@@ -27,14 +27,12 @@ import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.catalog.Catalog;
 import java.security.SecureRandom;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -71,19 +69,8 @@ public final class RestoreCommands {
     private List<String> assignments = new ArrayList<>();
 
     @Option(names = "--confirm-rights", description = "Also restore the rights of which the archive cannot show that "
-        + "they were still valid, even if their log has been restored already.")
+        + "they were still valid, and those that earlier restores into this cluster omitted for that reason.")
     boolean confirmsRights;
-
-    /** With --confirm-rights, returns the instances from which this cluster has restored {@code logName}. */
-    final List<Manifest> listConfirmedSources(TidemarkClient client, ArchiveReader reader, String logName) {
-      if (!confirmsRights) {
-        return List.of();
-      }
-      String clusterId = client.getAdmin().describeCluster().clusterId();
-      return Stream.of(logName, Partitions.formatName(logName, 0))
-          .flatMap(name -> reader.listRestoredSources(name, clusterId).stream())
-          .sorted(Comparator.comparingLong(Manifest::timeMillis)).toList();
-    }
 
     final void restoreLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
         ArchiveRestore.Target target) {
@@ -187,18 +174,17 @@ public final class RestoreCommands {
     protected void run(TidemarkClient client) {
       boolean exists = listExistingNames(client).contains(logName);
       archive.useArchive(reader -> {
+        var access = new AccessRestorer(client, reader, getOutput(), confirmsRights);
         if (exists) {
-          List<Manifest> sources = listConfirmedSources(client, reader, logName);
-          if (sources.isEmpty()) {
+          if (!confirmsRights || !access.confirmLogAccess(logName)) {
             throw new CommandFailure(ErrorCode.LOG_EXISTS.name(),
                 "log '" + logName + "' exists; delete it, or restore into another cluster");
           }
-          new AccessRestorer(client, reader, getOutput(), confirmsRights).restoreLogAccess(sources.getLast(), () -> {});
           return;
         }
         List<Manifest> manifests =
             archive.createSelector(reader).selectPartitions(Names.requireValidLogName("log name", logName));
-        new AccessRestorer(client, reader, getOutput(), confirmsRights).restoreLogAccess(manifests.getFirst(),
+        access.restoreLogAccess(manifests.getFirst(),
             () -> restoreLog(client, reader, manifests, new ArchiveRestore.Target(toOffset, force)));
       });
     }
@@ -213,11 +199,9 @@ public final class RestoreCommands {
       archive.useArchive(reader -> {
         var damagedLogs = new DamagedLogs(getOutput());
         List<List<Manifest>> logs = selectLogs(client, reader, damagedLogs);
-        Stream<Manifest> confirmed = listExistingNames(client).stream()
-            .flatMap(name -> listConfirmedSources(client, reader, name).stream());
         // A repetition skips the logs that exist, so their grants and tokens come first.
         new AccessRestorer(client, reader, getOutput(), confirmsRights)
-            .restoreSiteAccess(Stream.concat(logs.stream().map(List::getFirst), confirmed).toList());
+            .restoreSiteAccess(logs.stream().map(List::getFirst).toList());
         for (List<Manifest> manifests : logs) {
           damagedLogs.runForLog(Partitions.getLogName(manifests.getFirst().keys().logName()),
               () -> restoreLog(client, reader, manifests, ArchiveRestore.Target.END));

@@ -76,6 +76,25 @@ class AccessRestoreTest {
   }
 
   @Test
+  void keepsOmittedRightsForTheTargetThatOmittedThem() {
+    Manifest stopped = putManifest("clicks", 1, new ArchivedAccess(List.of(EXACT), List.of(OLD_TOKEN), List.of()));
+    putManifest("orders", 2, ArchivedAccess.EMPTY);
+    var restore = new AccessRestore(new ArchiveReader(store), "site", "successor-uuid");
+    assertThat(restore.readUnconfirmedAccess().grants()).isEmpty();
+
+    restore.recordUnconfirmedAccess(restore.selectAccess(List.of(stopped)).getUnconfirmed());
+    // The target has the id of the lost cluster, and uploads rights of its own.
+    new SiteAccess(3, new ArchivedAccess(List.of(), List.of(), List.of(), "successor-uuid", 1, 3),
+        createKeys("events")).putAccess(store).join();
+
+    assertThat(restore.readUnconfirmedAccess().grants()).containsExactly(EXACT);
+    assertThat(restore.readUnconfirmedAccess().tokens()).containsExactly(OLD_TOKEN);
+    assertThat(selectConfirmed(List.of(stopped)).grants()).containsExactly(EXACT);
+    assertThat(new AccessRestore(new ArchiveReader(store), "site", "other-uuid").readUnconfirmedAccess().grants())
+        .isEmpty();
+  }
+
+  @Test
   void selectsRotatedTokenFromManifestsOfRelease030() {
     Manifest stopped = putManifest("clicks", 1, new ArchivedAccess(List.of(WILDCARD), List.of(OLD_TOKEN), List.of()));
     Manifest later = putManifest("orders", 2, new ArchivedAccess(List.of(WILDCARD), List.of(NEW_TOKEN), List.of()));
