@@ -10,7 +10,7 @@
 
 **Failed attempt.** The age was first measured by the consensus clock, which stops while a log sleeps.
 
-**Not covered.** A client that moves to another broker by itself needed [another fix](acks-zero-reordered-after-move.md).
+**Not covered.** A client that moves to another broker by itself [can still overtake its batches](acks-zero-reordered-after-move.md).
 
 **Cost.** One round trip before a connection's first forwarded batch for a log. The close can take up to 5 s longer. It needs format 4.
 

@@ -20,7 +20,6 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
 import io.tidemark.protocol.model.FetchRange;
 import io.tidemark.protocol.model.Identity;
-import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.record.CodecUnavailableException;
 import io.tidemark.protocol.record.ProducerBatch;
@@ -41,13 +40,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The client of one connection, and the logs that it has named. Thread-safe; its futures give failures as values. */
 public final class Caller {
   private static final int LOGS_PER_PAGE = 1024;
-  private static final int MAX_PROBED_NODE_COUNT = 32;
   private static final Pattern VALID_TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
   private final Cluster cluster;
@@ -253,27 +250,6 @@ public final class Caller {
   public boolean forwardsBatches(long logId) {
     int leaderId = cluster.getLocalLeaderId(logId);
     return !cluster.holdsReplica(logId) || leaderId != 0 && leaderId != cluster.getConfig().nodeId();
-  }
-
-  /** Returns the term of the leader that the local replica knows, or 0. */
-  public long getLocalTerm(long logId) {
-    return cluster.getLocalTerm(logId);
-  }
-
-  public OpenBatches getOpenBatches() {
-    return cluster.getOpenBatches();
-  }
-
-  /** Applies {@link OpenBatches#awaitEarlierBatches} to the brokers that this client may have used for the log. */
-  public CompletableFuture<Boolean> awaitEarlierBatches(Response.LogLocation location, OpenBatches.Key key,
-      long connectionToken, long receiptNanos) {
-    Brokers brokers = cluster.getBrokers();
-    Stream<NodeInfo> nodes = hasSingleBroker() && cluster.getNodeCount() <= MAX_PROBED_NODE_COUNT
-        ? brokers.directory().listNodes().stream()
-        : location.replicas().stream();
-    return getOpenBatches().awaitEarlierBatches(Stream.concat(Stream.of(brokers.ownId()), nodes.map(NodeInfo::nodeId))
-        .distinct().flatMap(nodeId -> brokers.findBroker(nodeId).stream()).toList(), key, connectionToken,
-        receiptNanos);
   }
 
   /** Commits a command through the log's leader. */

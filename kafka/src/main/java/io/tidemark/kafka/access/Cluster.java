@@ -52,7 +52,6 @@ public final class Cluster {
   private final Brokers brokers;
   private final InSyncReplicas inSyncReplicas;
   private final StallDetector stallDetector;
-  private final OpenBatches openBatches;
   private final Isolation isolation = new Isolation(this::scheduleIsolationCheck);
   private final AtomicBoolean isIsolationCheckScheduled = new AtomicBoolean();
   private final AtomicBoolean isResolvingMetadataLog = new AtomicBoolean();
@@ -66,9 +65,6 @@ public final class Cluster {
     inSyncReplicas = new InSyncReplicas(client, brokers);
     stallDetector = new StallDetector(client.getEventLoop().getNanoTime());
     stallDetector.start(client.getEventLoop());
-    openBatches = new OpenBatches(this);
-    node.getResources().getOpenBatchProbe().setCondition(openBatches::hasOpenBatch);
-    client.getEventLoop().execute(openBatches::trackDownNodes);
   }
 
   public NodeConfig getConfig() {
@@ -139,11 +135,7 @@ public final class Cluster {
 
   /** Returns the term of the leader that the local replica of the metadata log knows, or 0. */
   public long getMetadataTerm() {
-    return getLocalTerm(LogDescriptor.METADATA_LOG_ID);
-  }
-
-  long getLocalTerm(long logId) {
-    return node.getReplica(logId).map(LogReplica::getKnownLeader)
+    return node.getReplica(LogDescriptor.METADATA_LOG_ID).map(LogReplica::getKnownLeader)
         .filter(leader -> leader.leaderId() != 0).map(StatusResponse.KnownLeader::term).orElse(0L);
   }
 
@@ -207,14 +199,6 @@ public final class Cluster {
 
   CompletableFuture<Response> callLeader(Response.LogLocation location, LogRequest request) {
     return catchFailure(client.callLeader(toDialed(location), request, CALL_TIMEOUT));
-  }
-
-  OpenBatches getOpenBatches() {
-    return openBatches;
-  }
-
-  CompletableFuture<Response> probeNode(NodeInfo member, LogRequest request) {
-    return client.callNode(member.withAddress(config.getDialAddress(member)), request, RANGES_TIMEOUT);
   }
 
   long getRecentStallNanos() {

@@ -2,14 +2,12 @@ package io.tidemark.kafka.data;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.kafka.access.Caller;
-import io.tidemark.kafka.access.OpenBatches;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
-import io.tidemark.transport.MemoryQuota;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -34,14 +32,12 @@ import org.jspecify.annotations.Nullable;
  */
 final class AcksZeroProducer {
   /** Below the request timeouts of clients, which would otherwise continue on a second connection. */
-  private static final long RETRY_TIMEOUT_NANOS = OpenBatches.BATCH_TIMEOUT_NANOS;
+  private static final long RETRY_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
   private static final long MIN_STALL_NANOS = Duration.ofSeconds(1).toNanos();
   /** Bounds the drift between this node's clock and the leader's. */
   private static final long CLAIM_RENEWAL_NANOS = Duration.ofMinutes(10).toNanos();
   private static final long CLOSE_CHECK_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
-  private static final Failure STALL_FAILURE = Failure.of(ErrorCode.CLOSED,
-      "this node was stalled, and the producer may have stored later records through another");
 
   /** The leader has issued the claim before {@code receiptNanos}, so an age computed from that errs on the low side. */
   private record Claim(long producerId, long claimId, long receiptNanos) {}
@@ -104,8 +100,6 @@ final class AcksZeroProducer {
   private final Map<Long, Session> sessionsByLogId = new HashMap<>();
   /** The time until which the leader may store an attempt of each batch that has no definite answer. */
   private final Map<LogRequest.ProducerSequence, Long> expiryNanosBySequence = new HashMap<>();
-  private final Map<Long, ConnectionOrder> ordersByLogId = new HashMap<>();
-  private long orderedBatchCount;
   private boolean isClosing;
 
   AcksZeroProducer(Caller caller, ProducerIds producerIds) {
@@ -117,31 +111,6 @@ final class AcksZeroProducer {
   static long computeMaxStallNanos(int timeoutMillis) {
     return timeoutMillis <= 0 ? RETRY_TIMEOUT_NANOS
         : Math.clamp(TimeUnit.MILLISECONDS.toNanos(timeoutMillis) * 3 / 4, MIN_STALL_NANOS, RETRY_TIMEOUT_NANOS);
-  }
-
-  /** Like {@link #submitBatch}, but first waits for the batches of the client's other connections. */
-  CompletableFuture<Response> submitInOrder(Response.LogLocation location, String clientId, ByteBuf batch,
-      int recordCount, long maxStallNanos) {
-    if (caller.hasNodeStalled(maxStallNanos)) {
-      return CompletableFuture.completedFuture(STALL_FAILURE);
-    }
-    ConnectionOrder order = ordersByLogId.computeIfAbsent(location.logId(),
-        logId -> new ConnectionOrder(caller, new OpenBatches.Key(logId, caller.computeClientHash(clientId))));
-    long batchIndex = orderedBatchCount++;
-    CompletableFuture<Boolean> permit = order.addBatch(location, batchIndex);
-    MemoryQuota.Reservation reservation =
-        permit.isDone() ? null : caller.getRequestQuota().tryOverdraw(batch.readableBytes());
-    batch.retain();
-    return permit.thenCompose(isPermitted -> {
-      if (reservation != null) {
-        reservation.close();
-      }
-      return isPermitted ? submitBatch(location, batch, recordCount, maxStallNanos)
-          : CompletableFuture.completedFuture(createLeaderFailure(location));
-    }).whenComplete((_, _) -> {
-      batch.release();
-      order.removeBatch(batchIndex);
-    });
   }
 
   /** A failure leaves a gap in the sequences, so the batches that are submitted after it get a new producer id. */
@@ -210,8 +179,8 @@ final class AcksZeroProducer {
   private CompletableFuture<Response> submitAttempt(Response.LogLocation location, Session session,
       LogRequest.ProducerSequence sequence, ByteBuf batch, long expiryNanos, long maxStallNanos) {
     if (isClosing || caller.hasNodeStalled(maxStallNanos)) {
-      return CompletableFuture
-          .completedFuture(isClosing ? Failure.of(ErrorCode.CLOSED, "an earlier batch has failed") : STALL_FAILURE);
+      return CompletableFuture.completedFuture(Failure.of(ErrorCode.CLOSED, isClosing ? "an earlier batch has failed"
+          : "this node was stalled, and the producer may have stored later records through another"));
     }
     if (!caller.forwardsBatches(location.logId()) || caller.getClusterFormat() < FormatVersion.V4) {
       return caller.getChannel()
@@ -222,7 +191,8 @@ final class AcksZeroProducer {
     }
     Claim claim = session.findClaim(location).orElse(null);
     if (claim == null) {
-      return CompletableFuture.completedFuture(createLeaderFailure(location));
+      return CompletableFuture.completedFuture(
+          Failure.of(ErrorCode.NO_QUORUM, "no leader of log '" + location.name() + "' has answered this node"));
     }
     expiryNanosBySequence.put(sequence, expiryNanos);
     var request = new LogRequest.Produce(location.logId(), 0, Optional.of(sequence),
@@ -238,10 +208,6 @@ final class AcksZeroProducer {
 
   private long getNanoTime() {
     return caller.getChannel().getEventLoop().getNanoTime();
-  }
-
-  private static Failure createLeaderFailure(Response.LogLocation location) {
-    return Failure.of(ErrorCode.NO_QUORUM, "no leader of log '" + location.name() + "' has answered this node");
   }
 
   private static boolean isExpired(Failure failure) {

@@ -202,12 +202,9 @@ public final class ProduceHandler {
 
   private CompletableFuture<Response> selectSubmission(Options options, Response.LogLocation location, ByteBuf bytes,
       ProducerHeader header) {
-    if (options.acks() == 0) {
-      return acksZeroProducer.submitInOrder(location, options.request().getClientId(), bytes, header.recordCount(),
-          AcksZeroProducer.computeMaxStallNanos(options.timeoutMillis()));
-    }
-    if (isDeadLetter(options.request(), header)) {
-      return acksZeroProducer.submitBatch(location, bytes, header.recordCount(), Long.MAX_VALUE);
+    if (options.acks() == 0 || isDeadLetter(options.request(), header)) {
+      return acksZeroProducer.submitBatch(location, bytes, header.recordCount(),
+          options.acks() == 0 ? AcksZeroProducer.computeMaxStallNanos(options.timeoutMillis()) : Long.MAX_VALUE);
     }
     var queues = new DeadLetterQueues(caller);
     if (header.producerId() >= 0 || software != ClientSoftware.JAVA || !queues.isSupported()) {

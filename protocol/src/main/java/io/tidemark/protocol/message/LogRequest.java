@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 /** A request to one replica of a log. Each names its response; any may be answered with a {@link Failure}. */
 public sealed interface LogRequest extends Message
     permits SnapshotRequest, ReplicaRequest, LogRequest.Append, LogRequest.ConditionalAppend, LogRequest.Produce,
-    LogRequest.ListFetchRanges, LogRequest.CheckOpenBatches, ArchiveMessage.UploadEntries, ArchiveMessage.UploadBlob,
+    LogRequest.ListFetchRanges, ArchiveMessage.UploadEntries, ArchiveMessage.UploadBlob,
     ArchiveMessage.ReadStoreMarkers, ArchiveMessage.DescribeHost,
     LogRequest.ClaimProducer, LogRequest.RenewShards, LogRequest.Control, LogRequest.Inspect, LogRequest.Subscribe,
     LogRequest.CallController {
@@ -115,17 +115,6 @@ public sealed interface LogRequest extends Message
    */
   @WireTag(97)
   record ListFetchRanges(long logId, long clientHash) implements LogRequest {}
-
-  /**
-   * Fails retriably while the node has an unanswered batch with acks=0 of a Kafka client for the log. Otherwise it is
-   * answered with {@link Response.Done}. Needs format 4.
-   *
-   * @param clientHash a hash of the client's user, host and client id
-   * @param connectionToken identifies the sender's connection, whose batches do not count
-   * @param minAgeNanos younger batches do not count
-   */
-  @WireTag(173)
-  record CheckOpenBatches(long logId, long clientHash, long connectionToken, long minAgeNanos) implements LogRequest {}
 
   /** The number of a batch's first record among those of one producer, modulo 2^31. */
   record ProducerSequence(long producerId, int sequence) {}

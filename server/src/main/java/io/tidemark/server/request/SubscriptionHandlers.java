@@ -14,8 +14,6 @@ record SubscriptionHandlers(ReplicaManager replicas, MetadataService metadata) {
     table.addUncountedHandler(StreamControl.AssignSlots.class, SubscriptionHandlers::controlSubscription);
     table.addUncountedHandler(StreamControl.Unsubscribe.class, SubscriptionHandlers::controlSubscription);
     table.addHandler(LogRequest.ListFetchRanges.class, this::listFetchRanges);
-    table.addHandler(LogRequest.CheckOpenBatches.class, (request, context) -> context.responder()
-        .respond(replicas.getResources().getOpenBatchProbe().checkBatches(request)));
   }
 
   private void openSubscription(LogRequest.Subscribe request, RequestContext context) {

@@ -32,7 +32,6 @@ public final class NodeResources {
   private final OpenRequestLimit openRequestLimit;
   private final Semaphore subscriptionPermits;
   private final ReaderEgress readerEgress;
-  private final OpenBatchProbe openBatchProbe = new OpenBatchProbe();
   private final Map<EventLoop, DecompressionScheduler> schedulersByLoop = new ConcurrentHashMap<>();
 
   public NodeResources(ResourceLimits limits, EventLoop timerLoop) {
@@ -136,9 +135,5 @@ public final class NodeResources {
   /** Returns how many connections that are not yet admitted the descriptors allow. */
   public long getMaxUnauthenticatedCount() {
     return limits.descriptorCount() / 8;
-  }
-
-  public OpenBatchProbe getOpenBatchProbe() {
-    return openBatchProbe;
   }
 }
