@@ -128,3 +128,4 @@
 | [282 Limits of Kafka consumers](282-limits-of-kafka-consumers.md) | What no response can change in a client |
 | [290 Restores in the campaign and the model](290-archive-campaign.md) | What they cover, and what stays open |
 | [294 Rights after a disk restore](294-suspended-rights.md) | Suspended until an operator confirms them |
+| [320 Limits of Kafka clients](320-limits-of-kafka-clients.md) | Why the remaining errors and delays stay |
