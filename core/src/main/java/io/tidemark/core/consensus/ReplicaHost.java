@@ -82,9 +82,6 @@ public interface ReplicaHost {
   /** Ends this run in a later task, and starts another on the same files. */
   void restartReplica(String reason);
 
-  /** Like {@link #restartReplica}, but the next run waits until the heap has room for {@code stateBytes}. */
-  default void stopForMemory(long stateBytes) {}
-
   /** Like {@link #restartReplica}, but the next run starts empty. */
   void discardReplica(String reason);
 

@@ -25,15 +25,6 @@ public interface StateBudget {
     return getUsedBytes() > getLimitBytes() / 4 * 7 && replicaBytes > getShareBytes() / 4 * 7;
   }
 
-  /**
-   * Returns whether the node risks its heap by keeping a replica with {@code replicaBytes}, once its total has grown by
-   * {@code addedBytes}. Leaders with the same budget stop a log at half of the first limit.
-   */
-  default boolean isOverflow(long replicaBytes, long addedBytes) {
-    return replicaBytes > 2 * getLimitBytes()
-        || getUsedBytes() + addedBytes > getLimitBytes() / 2 * 7 && replicaBytes > getShareBytes();
-  }
-
   /** Notifies and removes {@code subscriber} once {@link #isShortage} holds for it, since an idle log has no turns. */
   default void addSubscriber(Subscriber subscriber) {}
 

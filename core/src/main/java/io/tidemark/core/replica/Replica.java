@@ -189,8 +189,6 @@ public final class Replica {
         if (getRetention().getFormatVersion() >= host.getClusterFormat() || mayRaiseFormat.getAsBoolean()) {
           current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
         }
-      } else if (raft.getLeaderId() != 0) {
-        stateMemory.findExcessiveBytes().ifPresent(host::stopForMemory);
       }
     });
     long segmentBytes = getRetention().chooseSegmentBytes(raft.getSegments());

@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -126,14 +125,6 @@ final class StateMemory {
     }
     // Another thread may have caused a shortage before the subscription.
     return chooseReducedKind().isPresent();
-  }
-
-  /** Returns the size of the state if it is far beyond what leaders with this node's heap would have admitted. */
-  OptionalLong findExcessiveBytes() {
-    return logId != LogDescriptor.METADATA_LOG_ID && state.getRetention().getFormatVersion() >= FormatVersion.V4
-        && budget.isOverflow(measuredBytes - estimateBytes(Kind.REFUSAL), 0)
-            ? OptionalLong.of(measuredBytes - estimateBytes(Kind.REFUSAL))
-            : OptionalLong.empty();
   }
 
   /** Returns the limits that the leader must append as entry {@code index}, if any. */

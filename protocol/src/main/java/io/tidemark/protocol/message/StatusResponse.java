@@ -44,13 +44,12 @@ public sealed interface StatusResponse extends Response {
    *        it
    * @param maxReplicaCount how many replicas creations may place on the node, or 0 before release 0.4.0
    * @param quarantinedNodes the addresses that the node ignores, because they may belong to a copy's original
-   * @param stateBudgetBytes the heap for the replicated state of all its logs, or 0 before release 0.4.0
    */
   @WireTag(180)
   record NodeDescription(String clusterId, NodeInfo node, long processNonce, long capacityBytes,
       LogLocation metadataLog, Optional<Membership> metadataMembership, boolean warmingUp, int formatVersion,
       Founding founding, String clusterUuid, long bootNonce, long maxReplicaCount,
-      List<NodeInfo> quarantinedNodes, long stateBudgetBytes) implements StatusResponse {
+      List<NodeInfo> quarantinedNodes) implements StatusResponse {
     /** What the node knows about the cluster's past. */
     public enum Founding {
       /** The metadata log has had a leader, or the node is of a release that does not tell. */

@@ -32,6 +32,7 @@ import io.tidemark.server.metrics.ReplicaSample;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.NodeSpace;
+import io.tidemark.server.runtime.ReplicaLimit;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.storage.DataDirectory;
 import io.tidemark.storage.ReplicaStore;
@@ -401,9 +402,9 @@ public final class LogReplica {
     if (stopping) {
       return;
     }
-    Optional<String> refusal = RetriableProblems.admitReplica(services.resources(), descriptor.logId());
-    if (refusal.isPresent()) {
-      reportFailure(refusal.get());
+    ReplicaLimit limit = services.resources().getReplicaLimit();
+    if (!limit.tryAdmitReplica(descriptor.logId())) {
+      reportFailure(RetriableProblems.describeReplicaLimit(limit.getMaxOpenCount()));
       eventLoop.schedule(REOPEN_DELAY_NANOS, () -> openStore(permission, initial));
       return;
     }

@@ -64,7 +64,6 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final CampaignLimiter.Permit campaignPermit;
   private final SleepController sleep;
   private final Runnable scrubTurn;
-  private final StateOverflow stateOverflow;
   private boolean closed;
   private boolean failed;
   private boolean drainQueued;
@@ -84,7 +83,6 @@ final class ReplicaIncarnation implements ReplicaHost {
     this.owner = owner;
     this.setup = setup;
     eventLoop = setup.loop().eventLoop();
-    stateOverflow = new StateOverflow(owner, setup);
     NodeConfig config = setup.config();
     timeouts = config.getTimeouts();
     LogDescriptor descriptor = setup.descriptor();
@@ -348,11 +346,6 @@ final class ReplicaIncarnation implements ReplicaHost {
   @Override
   public void restartReplica(String reason) {
     owner.restart(reason);
-  }
-
-  @Override
-  public void stopForMemory(long stateBytes) {
-    stateOverflow.checkLeader(this, stateBytes);
   }
 
   @Override

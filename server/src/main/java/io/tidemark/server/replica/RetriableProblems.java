@@ -1,7 +1,5 @@
 package io.tidemark.server.replica;
 
-import io.tidemark.server.runtime.NodeResources;
-import io.tidemark.server.runtime.ReplicaLimit;
 import io.tidemark.storage.fs.OpenFileLimitException;
 import io.tidemark.storage.fs.UnreadableBlockException;
 import java.nio.file.Path;
@@ -12,9 +10,6 @@ import java.util.Optional;
  * the kernel's view of the files is unreliable, so the node stops.
  */
 final class RetriableProblems {
-  static final String STATE_OVERFLOW = "the log's sessions and consumers do not fit in this node's heap; restart the"
-      + " node with the heap of the log's other nodes, or move the log";
-
   private RetriableProblems() {}
 
   static String describeFullDisk(Path dataDirectory, Throwable cause) {
@@ -31,14 +26,8 @@ final class RetriableProblems {
         : Optional.empty();
   }
 
-  /** Returns the problem if the node's heap or descriptors do not allow the replica to open now. */
-  static Optional<String> admitReplica(NodeResources resources, long logId) {
-    ReplicaLimit limit = resources.getReplicaLimit();
-    if (!limit.tryReadmitReplica(logId, resources.getReplicationMemory().getStateBudget())) {
-      return Optional.of(STATE_OVERFLOW);
-    }
-    return limit.tryAdmitReplica(logId) ? Optional.empty()
-        : Optional.of("the node's limit of open files allows only " + limit.getMaxOpenCount()
-            + " replicas; raise 'ulimit -n' and restart it, or delete or move logs");
+  static String describeReplicaLimit(long maxCount) {
+    return "the node's limit of open files allows only " + maxCount
+        + " replicas; raise 'ulimit -n' and restart it, or delete or move logs";
   }
 }

@@ -66,7 +66,6 @@ public final class MetadataService {
   private final long bootNonce;
   private final NodeSpace space;
   private final long maxReplicaCount;
-  private final long stateBudgetBytes;
   private final int formatVersion;
   private final WarmUpControl warmUp;
   private final Consumer<Throwable> onFatalError;
@@ -103,7 +102,6 @@ public final class MetadataService {
     warmUp = environment.warmUp();
     onFatalError = environment.onFatalError();
     maxReplicaCount = replicas.getResources().getReplicaLimit().getMaxPlacedCount();
-    stateBudgetBytes = replicas.getResources().getReplicationMemory().getStateBudget().getLimitBytes();
     formatVersion = environment.formatVersion();
     processNonce = environment.random().nextLong() | 1;
     bootNonce = replicas.getBootNonce();
@@ -250,7 +248,7 @@ public final class MetadataService {
     return new StatusResponse.NodeDescription(config.clusterId(), config.getOwnNode(), processNonce,
         space.getCapacityBytes(), locator.getAdvertisedLocation(), locator.getMembership(), warmUp.isRunning(),
         formatVersion, founding.describeFounding(), nodeDirectory.getIdentity().suggestUuid(), bootNonce,
-        maxReplicaCount, nodeDirectory.listQuarantinedNodes(), stateBudgetBytes);
+        maxReplicaCount, nodeDirectory.listQuarantinedNodes());
   }
 
   private void runTick() {

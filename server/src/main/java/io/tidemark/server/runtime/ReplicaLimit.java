@@ -1,10 +1,6 @@
 package io.tidemark.server.runtime;
 
-import io.tidemark.core.consensus.StateBudget;
-import java.util.Collections;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,8 +15,6 @@ public final class ReplicaLimit {
   private final ResourceLimits limits;
   private final Set<Long> admittedIds = new HashSet<>();
   private final NavigableSet<Long> waitingIds = new TreeSet<>();
-  /** By log id, the size of the state of each replica that has stopped for lack of heap. */
-  private final Map<Long, Long> excludedBytesByLogId = new HashMap<>();
 
   ReplicaLimit(ResourceLimits limits) {
     this.limits = limits;
@@ -56,23 +50,6 @@ public final class ReplicaLimit {
     return admittedIds.add(logId);
   }
 
-  /** Keeps a replica closed until {@link #tryReadmitReplica} finds room for its {@code stateBytes}. */
-  public synchronized void excludeReplica(long logId, long stateBytes) {
-    excludedBytesByLogId.put(logId, stateBytes);
-  }
-
-  /** Returns whether the replica is not excluded any more. The smallest returns first, so that not all load at once. */
-  public synchronized boolean tryReadmitReplica(long logId, StateBudget budget) {
-    Long stateBytes = excludedBytesByLogId.get(logId);
-    // The margin keeps a replica from stopping again after a small growth.
-    if (stateBytes != null && (budget.isOverflow(stateBytes, stateBytes + budget.getLimitBytes() / 2)
-        || stateBytes > Collections.min(excludedBytesByLogId.values()))) {
-      return false;
-    }
-    excludedBytesByLogId.remove(logId);
-    return true;
-  }
-
   /** Registers a replica that will call {@link #tryAdmitReplica}. */
   public synchronized void addReplica(long logId) {
     waitingIds.add(logId);
@@ -81,6 +58,5 @@ public final class ReplicaLimit {
   public synchronized void removeReplica(long logId) {
     waitingIds.remove(logId);
     admittedIds.remove(logId);
-    excludedBytesByLogId.remove(logId);
   }
 }
