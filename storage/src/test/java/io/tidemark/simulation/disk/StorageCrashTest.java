@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 
 /** Whatever interrupts the storage, it recovers a prefix of its write queue that includes all it reported durable. */
 @Tag("long")
+@net.jqwik.api.Tag("long")
 class StorageCrashTest {
   private static final int ROUND_COUNT = 4;
   private static final int STEP_COUNT = 120;
