@@ -92,7 +92,6 @@ class VoteTallyTest {
     assertThat(tally.computeSharedEndOffset(last -> !last.equals(divergent))).isEqualTo(expectedEndOffset);
   }
 
-  /** The first leader after a restore had sent its uncommitted records 6 to 9 to all voters. */
   /** A copy (C) has no marker that shows whether it is current. */
   @ParameterizedTest
   @CsvSource({"CCCCC, true", "CCCLL, true", "CCNNC, true", "RRRRR, false", "CCRRR, false", "RRRLL, false",
@@ -105,6 +104,7 @@ class VoteTallyTest {
     assertThat(tally.showsRestore()).isEqualTo(expectedRestore);
   }
 
+  /** The first leader after a restore had sent its uncommitted records 6 to 9 to all voters. */
   @Test
   void sharesOnlyRecordsThatTheRestoredDisksHad() {
     VoteTally tally = new VoteTally(FIVE_VOTERS, CANDIDATE_LAST);

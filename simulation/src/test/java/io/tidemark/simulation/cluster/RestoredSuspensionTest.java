@@ -5,9 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.core.retention.KafkaReads;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.model.KafkaReadSuspension;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -33,14 +37,24 @@ class RestoredSuspensionTest extends RestoreScenario {
     cluster.pollUntil("the cluster has format 4",
         () -> cluster.getNodes().stream().allMatch(node -> node.getClusterFormat() == FormatVersion.V4));
     cluster.runFor(Duration.ofSeconds(5));
-    RetentionState leaderState =
-        getState(cluster.getNode(cluster.getNode(1).findStatus(log.logId()).orElseThrow().leaderId()), log);
+    int leaderId = cluster.getNode(1).findStatus(log.logId()).orElseThrow().leaderId();
+    RetentionState leaderState = getState(cluster.getNode(leaderId), log);
     assertThat(leaderState.getFormatVersion()).isEqualTo(FormatVersion.V3);
     KafkaReadSuspension suspension = KafkaReads.of(leaderState).findSuspension("").orElseThrow();
 
+    // This request ends the connection from before the reboot.
+    var _ = cluster.client.sendRequest(cluster.getNode(leaderId),
+        new ReplicaRequest.DescribeReplica(log.logId()), TIMEOUT);
+    cluster.runFor(Duration.ofSeconds(1));
     // This is the state after a start from a checkpoint of an older release.
     KafkaReads.of(leaderState).replaceSuspension(Optional.empty());
-    appendValue(log, "raises the format");
+    // The command arrives before the answers of the peers.
+    List<SimulatedNode> peers = cluster.getNodes().stream().filter(node -> node.getNodeId() != leaderId).toList();
+    peers.forEach(SimulatedNode::pause);
+    var _ = cluster.client.sendRequest(cluster.getNode(leaderId),
+        new LogRequest.Control(log.logId(), 1, "test", new SessionCommand.OpenSession(""), 1), TIMEOUT);
+    cluster.runFor(Duration.ofMillis(50));
+    peers.forEach(SimulatedNode::resume);
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(cluster.getNodes().stream().map(node -> getState(node, log))).allSatisfy(state -> {
