@@ -16,7 +16,7 @@ partitioned logs or old formats, and prepares each restore in one step. `model/p
 At `3af0c656`, 999 of seeds 1 to 1,000 pass. Seed 833 restores the disks 6 ms after the backup, before one of three voters
 has written. Only the other two look restored, so the log waits for `log trust-disks`. That is correct: the same disks
 result if two voters are restored beside one that lagged, and an election would then lose acknowledged entries. The campaign
-now runs that command, but only if some voters and not all had written since the backup.
+now runs that command, but only for a log of which a majority of the voters, but not all, had written since the backup.
 
 ## Left open
 

@@ -6,7 +6,7 @@
 tokens could not be brought back.
 
 **Fix.** `archive verify` reads those objects. A restore names the doubt, and `--confirm-rights` restores what the intact
-objects show. The tester's reading found three more gaps: `verify` skipped restore points, a `lost+found` was taken for a
+objects show. Reading the code found three more gaps: `verify` skipped restore points, a `lost+found` was taken for a
 log, and a damaged `retired` object of any instance stopped the uploads of a fork.
 
 **Limit.** A damaged retirement of a fork's own source still stops it, since the pins that it released are unknown.

@@ -33,11 +33,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,7 +57,8 @@ public final class ArchiveRun {
       ArchiveAction.DISK_RESTORE, ArchiveAction.DISK_RESTORE, ArchiveAction.CLUSTER_COPY, ArchiveAction.SITE_LOSS,
       ArchiveAction.RESTORE_TO_END, ArchiveAction.RESTORE_TO_OFFSET, ArchiveAction.RETIREMENT);
 
-  private record Backup(ArchivedHistory history, List<SimulatedFileSystem.Image> images, List<Long> durableIndexes) {}
+  private record Backup(ArchivedHistory history, List<SimulatedFileSystem.Image> images,
+      Map<Long, Map<Integer, Long>> durableIndexesByLogId) {}
 
   private final SeededRandom random;
   private final Scheduler scheduler;
@@ -198,7 +200,8 @@ public final class ArchiveRun {
   private boolean backUpDisks(ArchivedHistory history) {
     runUntil("active replicas", () -> history.site().getNodes().stream()
         .allMatch(node -> node.isActive(history.log().logId()) && node.isActive(LogDescriptor.METADATA_LOG_ID)));
-    List<Long> durableIndexes = history.listDurableIndexes();
+    Map<Long, Map<Integer, Long>> durableIndexes =
+        history.listLogIds().stream().collect(Collectors.toMap(logId -> logId, history::getDurableIndexes));
     backups.add(new Backup(new ArchivedHistory(history.site(), history.log(), List.copyOf(history.values())),
         history.site().copyDisks(), durableIndexes));
     history.site().startNodes();
@@ -210,33 +213,39 @@ public final class ArchiveRun {
     if (own.isEmpty()) {
       return false;
     }
-    List<Long> durableIndexes = history.listDurableIndexes();
+    Map<Long, Map<Integer, Long>> durableIndexes =
+        history.listLogIds().stream().collect(Collectors.toMap(logId -> logId, history::getDurableIndexes));
     if (random.nextBoolean()) {
       history.site().getNodes().forEach(SimulatedNode::losePower);
     }
     runningHistories.remove(history);
     Backup backup = random.drawElement(own);
     startBackup(history.site(), backup);
-    long unchangedCount = IntStream.range(0, durableIndexes.size())
-        .filter(index -> durableIndexes.get(index).equals(backup.durableIndexes().get(index))).count();
-    if (unchangedCount > 0 && unchangedCount < durableIndexes.size()) {
-      trustDisksIfWaiting(runningHistories.getLast());
+    for (long logId : history.listLogIds()) {
+      if (isAmbiguous(Objects.requireNonNull(backup.durableIndexesByLogId().get(logId)),
+          Objects.requireNonNull(durableIndexes.get(logId)))) {
+        trustDisksIfWaiting(history.site(), logId);
+      }
     }
     return true;
   }
 
   /**
-   * A voter that has written nothing since the backup does not look restored. The log then cannot tell a restore of all
-   * disks from one of a majority, and waits for the operator. After any other restore it must resume by itself.
+   * Returns whether a majority of a log's voters has written since the backup, and another is known not to have. That
+   * one does not look restored, so the log cannot tell a restore of all disks from one of a majority, and waits for the
+   * operator. After any other restore it must resume by itself.
    */
-  private void trustDisksIfWaiting(ArchivedHistory history) {
+  private static boolean isAmbiguous(Map<Integer, Long> backupIndexes, Map<Integer, Long> currentIndexes) {
+    long changedCount = currentIndexes.entrySet().stream()
+        .filter(voter -> !voter.getValue().equals(backupIndexes.get(voter.getKey()))).count();
+    return changedCount > backupIndexes.size() / 2 && changedCount < currentIndexes.size();
+  }
+
+  private void trustDisksIfWaiting(SimulatedSite site, long logId) {
     runFor(Duration.ofSeconds(10).toNanos());
-    List<SimulatedNode> nodes = history.site().getNodes();
-    for (long logId : List.of(LogDescriptor.METADATA_LOG_ID, history.log().logId())) {
-      if (!nodes.stream().allMatch(node -> node.isActive(logId))) {
-        nodes.forEach(node -> awaitResult(history.site().getClient().sendRequest(node,
-            new ReplicaRequest.TrustDisk(logId, "operator", "all nodes were restored"), TIMEOUT)));
-      }
+    if (!site.getNodes().stream().allMatch(node -> node.isActive(logId))) {
+      site.getNodes().forEach(node -> awaitResult(site.getClient().sendRequest(node,
+          new ReplicaRequest.TrustDisk(logId, "operator", "all nodes were restored"), TIMEOUT)));
     }
   }
 

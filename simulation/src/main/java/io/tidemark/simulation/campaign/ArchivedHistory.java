@@ -1,13 +1,16 @@
 package io.tidemark.simulation.campaign;
 
 import io.tidemark.archive.ArchiveKeys;
+import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.core.retention.ArchiveState;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.SimulatedSite;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * One history of an archived log, on the site that runs it.
@@ -22,10 +25,17 @@ record ArchivedHistory(SimulatedSite site, Response.LogLocation log, List<String
         .map(Replica::getRetention).findFirst();
   }
 
-  /** Returns the last durable index on each node, or -1 if its replica does not run. */
-  List<Long> listDurableIndexes() {
-    return site.getNodes().stream().map(node -> node.findReplica(log.logId())
-        .map(replica -> replica.getRaft().getWatermarks().getDurable().getIndex()).orElse(-1L)).toList();
+  /** Returns the last durable index of the log {@code logId} on each node that runs its replica, by node id. */
+  Map<Integer, Long> getDurableIndexes(long logId) {
+    Map<Integer, Long> indexesByNodeId = new TreeMap<>();
+    site.getNodes().forEach(node -> node.findReplica(logId).ifPresent(
+        replica -> indexesByNodeId.put(node.getNodeId(), replica.getRaft().getWatermarks().getDurable().getIndex())));
+    return indexesByNodeId;
+  }
+
+  /** Returns the metadata log's id first. */
+  List<Long> listLogIds() {
+    return List.of(LogDescriptor.METADATA_LOG_ID, log.logId());
   }
 
   Optional<ArchiveState> findArchive() {
