@@ -12,6 +12,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A client with acks=0 moves to the leader while its former broker forwards a batch. */
 @Tag("long")
 class MovedProducerTest {
+  private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(5);
   private static final String DELAYED_VALUE = "1-delayed-in-transit";
 
   private final CompletableFuture<Boolean> delayStart = new CompletableFuture<>();
@@ -43,15 +45,19 @@ class MovedProducerTest {
       cluster.moveLeader("tidemark.metadata", 2);
       cluster.moveLeader(log, 3);
       try (WireClient former = cluster.connectTo(1); WireClient current = cluster.connectTo(3)) {
+        long expiryNanos = System.nanoTime() + BATCH_TIMEOUT.toNanos();
         former.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, DELAYED_VALUE)));
         TestCluster.waitUntil(delayStart::isDone);
 
         current.sendWithoutResponse(createProduce(log, createBatch(-1, -1, -1, "2-later")));
         allocateProducerId(current); // Its response follows the completion of the batch.
         delayEnd.complete(true);
+        boolean isStalled = expiryNanos - System.nanoTime() < BATCH_TIMEOUT.toNanos() * 4 / 5;
+        TestCluster.waitUntil(() -> cluster.getEndOffset(log) == 2 || System.nanoTime() - expiryNanos > 0);
 
-        // The delayed batch follows, unless it has expired on a stalled machine.
+        // Only a stalled machine lets the delayed batch expire.
         assertThat(readValues(cluster, current, log)).startsWith("2-later");
+        assertThat(cluster.getEndOffset(log) == 2 || isStalled).isTrue();
       } finally {
         delayEnd.complete(true);
       }

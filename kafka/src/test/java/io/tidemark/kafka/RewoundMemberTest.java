@@ -30,6 +30,7 @@ class RewoundMemberTest {
   private String group;
   private WireClient client;
   private JoinGroupResponseData member;
+  private Errors removalError = Errors.UNKNOWN_MEMBER_ID;
 
   @BeforeEach
   void createLog(TestCluster sharedCluster) {
@@ -117,6 +118,7 @@ class RewoundMemberTest {
   @Test
   void acceptsAJavaMemberWhichJoinsOnlyInAPoll() {
     joinAs("apache-kafka-java");
+    removalError = Errors.ILLEGAL_GENERATION;
     assertThat(commit(8)).isEqualTo(Errors.NONE);
     rewindAndRejoin();
 
@@ -263,8 +265,7 @@ class RewoundMemberTest {
   }
 
   private void waitForRemoval() {
-    TestCluster.repeatUntil(() -> sendHeartbeat(client, group, member),
-        List.of(Errors.UNKNOWN_MEMBER_ID, Errors.ILLEGAL_GENERATION)::contains);
+    TestCluster.waitUntil(() -> sendHeartbeat(client, group, member) == removalError);
   }
 
   private void joinAs(String softwareName) {
