@@ -18,7 +18,7 @@ offset but the committed one skips or repeats records. The proxy needs a confirm
 one in its state. A consumer that does not follow the log now reads the partitions that open, and then fails. The methods of a reader
 threw `IllegalArgumentException` for a partition that was not open yet, and now throw that partition's failure.
 Two instances that had deferred different partitions fenced each other, so partition 0 is now opened first and never deferred.
-A read without a consumer now defers a partition too, also partition 0. One from the end cannot: a later opening would skip the records in between.
+A read without a consumer now defers a partition too, also partition 0. One from the end cannot: a later opening would skip the records in between. An independent test showed the same for one that follows from the floor, if the partition is cut meanwhile, so that is not deferred either.
 
 **Open: instances need partition 0,** which assigns their shards. An attempt let an instance keep its lease while its renewals get `NO_QUORUM`. The script of that known issue then passed, but two instances held the same shards
 in `ShardTest.instanceThatReachesOnlyACutOffFollowerLosesItsShards`: an instance cannot tell an outage from its own isolation. A fix needs a lease from each partition's own leader.

@@ -6,4 +6,6 @@
 
 **Fix.** `ReadRounds`: a subscription whose message has left the user in debt lets the others send first. A round ends when none of them does so within 0.1 s. The bucket saves that time, so the rate is unchanged.
 
-**Test.** `QuotaTest.servesEachSubscriptionWithLargeBatchesInTurn`.
+At first a new subscription could always send, so short reads kept a round from ending, as an independent test showed. One that opens during a round now waits for the next.
+
+**Test.** `QuotaTest.servesEachSubscriptionWithLargeBatchesInTurn`, `newSubscriptionsDoNotStarveAnOlderOne`.

@@ -6,11 +6,10 @@ import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.message.Query;
-import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
-import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Precondition;
+import io.tidemark.protocol.model.SessionInfo;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -52,17 +51,21 @@ record NamedSessions(BlockingClient client, String name) {
   }
 
   private CompletableFuture<Opening> prepareOpening(Response.LogLocation partition) {
-    return client.async.callLeader(partition, new ReplicaRequest.DescribeReplica(partition.logId()), client.timeout)
-        .thenApply(response -> new Opening(partition,
-            Failures.castResponse(response, StatusResponse.ReplicaReport.class).nextIndex()));
+    return querySessionId(partition).thenApply(sessionId -> new Opening(partition, sessionId + 1));
   }
 
-  private void requireHolder(Response.LogLocation first, long sessionId) {
+  /** Completes with the id of the name's session, which is the index of its opening, or 0. Any replica answers. */
+  private CompletableFuture<Long> querySessionId(Response.LogLocation partition) {
     int lastIndex = name.length() - 1;
     // No valid name lies between this one and the session's.
     String afterName = name.substring(0, lastIndex) + (char) (name.charAt(lastIndex) - 1) + "~";
-    if (client.queryLog(first, new Query.ListSessions(afterName), SessionResponse.SessionList.class).sessions().stream()
-        .noneMatch(session -> session.sessionId() == sessionId)) {
+    return client.async.queryLog(partition, new Query.ListSessions(afterName), client.timeout)
+        .thenApply(response -> Failures.castResponse(response, SessionResponse.SessionList.class).sessions().stream()
+            .filter(session -> session.name().equals(name)).mapToLong(SessionInfo::sessionId).findFirst().orElse(0));
+  }
+
+  private void requireHolder(Response.LogLocation first, long sessionId) {
+    if (client.await(querySessionId(first)) != sessionId) {
       throw TidemarkException.of(ErrorCode.SESSION_FENCED, "session " + Names.quote(name) + " of log "
           + Names.quote(first.name()) + " was opened elsewhere or deleted during this opening; stop this producer");
     }

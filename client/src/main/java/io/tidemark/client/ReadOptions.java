@@ -145,8 +145,10 @@ public final class ReadOptions {
     return consumerName;
   }
 
-  boolean startsAtEnd() {
-    return fromOffset == LogRequest.FROM_END;
+  /** Returns whether a later opening could skip records, because the end and the floor move meanwhile. */
+  boolean hasMovingStart() {
+    return fromOffset == LogRequest.FROM_END
+        || follow && fromOffset == LogRequest.FROM_FLOOR && fromTime == null && consumerName.isEmpty();
   }
 
   SubscriptionSpec createSpec(BlockingClient client, Response.LogLocation location, long startOffset) {

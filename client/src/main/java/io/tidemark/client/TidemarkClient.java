@@ -140,7 +140,7 @@ public final class TidemarkClient implements AutoCloseable {
 
   /**
    * Opens a reader of all partitions of a log. An unpartitioned log counts as one partition. Unless it starts at the
-   * end, it treats one without a majority as {@link #openPartitionedConsumer} does.
+   * end or follows from the floor, it treats one without a majority as {@link #openPartitionedConsumer} does.
    */
   public PartitionedReader openPartitionedReader(String logName, ReadOptions options) {
     return openPartitionedReader(logName, partition -> options);
@@ -162,8 +162,7 @@ public final class TidemarkClient implements AutoCloseable {
       isFollowing.compareAndSet(false, options.isFollowing());
       Runnable openPartition = () -> reader.addReader(partition,
           addReader(options.openReader(client, location, reader.selectMemory(memory), readers::remove)));
-      if (options.startsAtEnd()) {
-        // A later opening would skip the records that were appended before it.
+      if (options.hasMovingStart()) {
         openPartition.run();
       } else {
         deferred.openOrDefer(reader, location, openPartition);

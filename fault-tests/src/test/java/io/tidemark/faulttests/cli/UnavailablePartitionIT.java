@@ -130,14 +130,16 @@ class UnavailablePartitionIT {
   }
 
   @Test
-  void readOfAllPartitionsOpensWithoutPartitionZeroUnlessItStartsAtTheEnd() throws IOException {
+  void readOfAllPartitionsOpensWithoutPartitionZeroUnlessItsStartMoves() throws IOException {
     pauseNodes(FIRST_MAJORITY);
 
     try (PartitionedReader reader = repeatOpening(
-        () -> shortTimeoutClient.openPartitionedReader("orders", ReadOptions.fromFloor().follow(true)))) {
+        () -> shortTimeoutClient.openPartitionedReader("orders", ReadOptions.fromOffset(0).follow(true)))) {
       assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(1);
-      assertThatThrownBy(() -> shortTimeoutClient.openPartitionedReader("orders", ReadOptions.fromEnd().follow(true)))
-          .isInstanceOf(TidemarkException.class);
+      for (ReadOptions start : List.of(ReadOptions.fromEnd(), ReadOptions.fromFloor())) {
+        assertThatThrownBy(() -> shortTimeoutClient.openPartitionedReader("orders", start.follow(true)))
+            .isInstanceOf(TidemarkException.class);
+      }
       resumeNodes();
       assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(0);
     }

@@ -66,6 +66,7 @@ final class MeteredSubscription implements Connection, ForwardingPolicy, ReadMet
   /** With {@code defersCredit}, the source gets its first slice once it has accepted the subscription. */
   void subscribe(LogRequest.Subscribe request, boolean defersCredit) {
     usage.addSubscription(this);
+    servedRound = usage.readRounds.findRunningRound();
     offeredBytes = Math.min(request.creditBytes(), Limits.MAX_CREDIT_BYTES);
     // Without any credit, a local subscription from the end would be taken for that of a proxy's peer.
     int minBytes = request.local() && request.fromOffset() == LogRequest.FROM_END ? 1 : 0;

@@ -13,11 +13,18 @@ final class ReadRounds {
 
   private long round;
   private long turnCount;
+  private boolean hasTurn;
 
   /** Counts a message that has left the user in debt, and returns its round. */
   synchronized long recordTurn() {
     turnCount++;
+    hasTurn = true;
     return round;
+  }
+
+  /** Returns the round that a new subscription must wait out, or -1. A round in which new ones sent would not end. */
+  synchronized long findRunningRound() {
+    return hasTurn ? round : -1;
   }
 
   synchronized long getTurnCount() {
@@ -32,6 +39,7 @@ final class ReadRounds {
   synchronized void endIdleRound(long servedRound, long previousTurnCount) {
     if (servedRound == round && turnCount == previousTurnCount) {
       round++;
+      hasTurn = false;
     }
   }
 }

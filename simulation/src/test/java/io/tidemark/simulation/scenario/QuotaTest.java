@@ -166,6 +166,28 @@ class QuotaTest extends Scenario {
   }
 
   @Test
+  void newSubscriptionsDoNotStarveAnOlderOne() {
+    CheckedSession session = cluster.awaitResult(client.openSession(log, ""));
+    IntStream.range(0, 30).forEach(index -> cluster.awaitResult(session.append(RECORD.repeat(10))));
+    setQuota(Quota.UNLIMITED, RATE);
+    SimulatedClient follower = connectUser();
+    AtomicInteger deliveredCount = new AtomicInteger();
+    cluster.getNetwork().addObserver(frame -> deliveredCount.addAndGet(frame.message() instanceof ReadResponse.Records
+        && frame.receiverId() == follower.getHostId() ? 1 : 0));
+    follower.readRecords(log, new SubscriptionSpec(0, true, false, nodeB.getNodeId(), "", TIMEOUT));
+    runUntil("the first debt", () -> deliveredCount.get() >= 2);
+    int previousCount = deliveredCount.get();
+
+    SimulatedClient user = connectUser();
+    for (int count = 0; count < 10; count++) {
+      var spec = new SubscriptionSpec(29, false, false, nodeB.getNodeId(), "", TIMEOUT);
+      cluster.awaitResult(user.readRecords(log, spec));
+    }
+
+    assertThat(deliveredCount.get() - previousCount).isGreaterThanOrEqualTo(4);
+  }
+
+  @Test
   void failsASessionThatDoesNotWaitForItsQuota() {
     setQuota(25, Quota.UNLIMITED);
     List<CompletableFuture<Long>> appends = appendRecords(cluster.createClient(
