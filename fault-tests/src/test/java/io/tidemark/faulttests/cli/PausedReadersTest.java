@@ -95,7 +95,11 @@ class PausedReadersTest {
           addPausedReaders(endOffset);
         }
         if (step >= STEP_COUNT / 2 && largeLogId != 0) {
-          addPausedReadersOfLargeRecord(step % LARGE_RECORD_COUNT);
+          // Further offsets make the cursors close, and fetch the large records again.
+          for (int index = 3 * step; index < 3 * step + 3; index++) {
+            sendWithoutReading(address, encodeSubscription(logId, endOffset * (index * 37 % 400) / 400));
+            addPausedReadersOfLargeRecord(index % LARGE_RECORD_COUNT);
+          }
           // The proxy disconnects paused readers after 2 s, and this load must outlast several such rounds.
           LockSupport.parkNanos(Duration.ofMillis(150).toNanos());
         }
