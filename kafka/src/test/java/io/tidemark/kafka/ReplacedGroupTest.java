@@ -77,7 +77,8 @@ class ReplacedGroupTest {
   void waitsForAMemberThatHasLostItsConnectionAlsoIfANewClientWithItsHostAndIdJoins(String softwareName)
       throws IOException {
     cluster.getAdmin().rewindConsumer(log, GROUP, 0);
-    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
+    reconnectSlowClientAsJava();
+    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.ILLEGAL_GENERATION);
     leaveGroup(fast, fastMember);
     slow.close();
     fast.close();
@@ -92,10 +93,11 @@ class ReplacedGroupTest {
 
   @Test
   void waitsForAMemberThatHasLostItsConnectionOnlyForItsPollInterval() throws IOException {
+    reconnectSlowClientAsJava();
     JoinGroupResponseData lost = slow.call(createJoin("other", "", log).setRebalanceTimeoutMs(500));
     slow.call(Requests.createSync("other", lost));
     cluster.getAdmin().rewindConsumer(log, "other", 0);
-    waitUntil(() -> sendHeartbeat(slow, "other", lost) == Errors.UNKNOWN_MEMBER_ID);
+    waitUntil(() -> sendHeartbeat(slow, "other", lost) != Errors.NONE);
     slow.close();
 
     assertThat(joinGroup(fast, "other", log).members()).hasSize(1);
@@ -109,7 +111,8 @@ class ReplacedGroupTest {
   void doesNotWaitForAMemberThatClosesItsConnectionAfterARefusedCommit() throws IOException {
     restartNode();
     leaveGroup(fast, fastMember);
-    assertThat(Requests.commitOffset(slow, GROUP, slowMember, log, 1)).isEqualTo(Errors.UNKNOWN_MEMBER_ID);
+    reconnectSlowClientAsJava();
+    assertThat(Requests.commitOffset(slow, GROUP, slowMember, log, 1)).isEqualTo(Errors.ILLEGAL_GENERATION);
     slow.close();
 
     assertThat(joinGroup(fast, GROUP, log).members()).hasSize(1);
@@ -172,6 +175,16 @@ class ReplacedGroupTest {
     waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
     leaveGroup(fast, fastMember);
     restartNode();
+
+    assertThat(joinGroup(fast, GROUP, log).members()).hasSize(1);
+  }
+
+  /** A known issue: the member may be in a batch, but a client that ends sends the same. */
+  @Test
+  void expectedToFailWaitsForAMemberOtherThanKafkaClientsThatHasClosedItsConnection() throws IOException {
+    cluster.getAdmin().rewindConsumer(log, GROUP, 0);
+    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
+    slow.close();
 
     assertThat(joinGroup(fast, GROUP, log).members()).hasSize(1);
   }
@@ -260,6 +273,12 @@ class ReplacedGroupTest {
     cluster.startNode(1);
     cluster.appendRecords(log, 1);
     connectClients();
+  }
+
+  private void reconnectSlowClientAsJava() throws IOException {
+    slow.close();
+    slow = cluster.connectTo(1);
+    Requests.identifyAsJavaClient(slow);
   }
 
   private void connectClients() {

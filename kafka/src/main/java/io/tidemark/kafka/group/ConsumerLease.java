@@ -174,7 +174,7 @@ final class ConsumerLease {
       return Futures.chainResponse(checked, Response.class, _ -> storeOffset(caller, offset, metadata))
           .whenComplete((response, _) -> {
             if (response instanceof Failure failure && location.partitionCount() > 1
-                && (OUTAGE_CODES.contains(failure.code()) || failure.code() == ErrorCode.DISK_FULL)) {
+                && OUTAGE_CODES.contains(failure.code())) {
               failingCommits.recordFailure(startNanos, eventLoop.getNanoTime());
             } else {
               failingCommits.clear();

@@ -12,7 +12,7 @@ final class FailingCommits {
   static final long MIN_DURATION_NANOS = Duration.ofSeconds(10).toNanos();
   /** Above the longest default backoff of kafka-clients, and below its interval of automatic commits. */
   static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(2).toNanos();
-  /** Only a commit shows whether a full partition accepts commits again. */
+  /** Bounds the effect of failures that no later request has refuted. */
   static final long SUSPENSION_NANOS = Duration.ofSeconds(30).toNanos();
 
   private boolean isFailing;

@@ -65,8 +65,9 @@ final class Predecessors {
       return TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos) > member.rebalanceTimeoutMillis()
           || switch (member.state()) {
             case ACTIVE, JOINING -> silenceMillis > member.sessionTimeoutMillis();
-            // A closed connection alone does not show that the client has stopped.
+            // Only kafka-clients outlasts a closed connection. The others may close without a request that names them.
             case NOTIFIED -> !isConnected() && (silenceMillis > MAX_SILENCE_MILLIS
+                || caller != null && caller.getSoftware() != ClientSoftware.JAVA
                 || wasLastContactCommit && silenceMillis <= MAX_SHUTDOWN_MILLIS);
           };
     }
