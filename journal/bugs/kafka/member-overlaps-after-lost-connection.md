@@ -16,9 +16,11 @@ that closes within 10 s after the refusal of a commit therefore still counts as 
 
 Matching no join by host and client id failed too: a rolling restart then made a member of librdkafka, which drops its member id, wait 300 s for itself.
 
+It did the same to a cooperative member of kafka-clients, which drops its id when a join is refused. An independent model-run test of the fix stalled 4 of 7 such groups, so their joins are matched again.
+
 So did waiting for the closed connection of librdkafka, whose `close()` names no member after a refusal in the background.
 
-**Open.** A closed connection still counts as the end of any client but kafka-clients. A new client of kafkajs, Sarama or aiokafka, or one of librdkafka that has repeated its first join, is still taken for a disconnected member with its host and client id. A member that commits within a batch, and loses its connection in those 10 s, sends exactly what `close()` sends. Accepting the commits of a former coordinator's members would remove that case for a change
+**Open.** A closed connection still counts as the end of any client but kafka-clients. A new client of kafka-clients, kafkajs, Sarama or aiokafka, or one of librdkafka that has repeated its first join, is still taken for a disconnected member with its host and client id. A member that commits within a batch, and loses its connection in those 10 s, sends exactly what `close()` sends. Accepting the commits of a former coordinator's members would remove that case for a change
 of coordinator, but needs their consumer epochs in the catalog.
 
 **Cost.** A client that ends after the refusal of a heartbeat, as after a rewind, and before its next poll, delays its group for `max.poll.interval.ms`. Static members are replaced at once.

@@ -23,8 +23,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A group whose members the coordinator has lost gives no partition away while one of them is within a batch. */
 class ReplacedGroupTest {
@@ -72,10 +70,8 @@ class ReplacedGroupTest {
     checkThatTheJoinWaits(Errors.UNKNOWN_MEMBER_ID);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"apache-kafka-java", "librdkafka"})
-  void waitsForAMemberThatHasLostItsConnectionAlsoIfANewClientWithItsHostAndIdJoins(String softwareName)
-      throws IOException {
+  @Test
+  void waitsForAMemberThatHasLostItsConnectionAlsoIfANewLibrdkafkaClientWithItsHostAndIdJoins() throws IOException {
     cluster.getAdmin().rewindConsumer(log, GROUP, 0);
     reconnectSlowClientAsJava();
     waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.ILLEGAL_GENERATION);
@@ -83,7 +79,7 @@ class ReplacedGroupTest {
     slow.close();
     fast.close();
     connectClients();
-    Requests.identifyClient(fast, softwareName);
+    Requests.identifyClient(fast, "librdkafka");
 
     fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
     waitForSessionTimeout();
@@ -129,7 +125,7 @@ class ReplacedGroupTest {
       assertThat(sendHeartbeat(java, GROUP, slowMember)).isEqualTo(Errors.ILLEGAL_GENERATION);
     }
     restartNode();
-    Requests.identifyAsJavaClient(fast);
+    Requests.identifyClient(fast, "librdkafka");
 
     fast.send(createJoin(GROUP, "", log).setSessionTimeoutMs(1_000));
     waitForSessionTimeout();
@@ -164,6 +160,21 @@ class ReplacedGroupTest {
     restartNode();
     Requests.identifyClient(slow, "librdkafka");
     IntStream.range(0, 3).forEach(_ -> describeGroup());
+
+    assertThat(joinGroup(slow, GROUP, log).members()).hasSize(1);
+  }
+
+  /**
+   * A cooperative member of kafka-clients drops its member id when a join is refused. A known issue: a new client with
+   * its host and client id sends the same.
+   */
+  @Test
+  void recognizesAJavaMemberWithoutMemberIdOnANewConnection() throws IOException {
+    cluster.getAdmin().rewindConsumer(log, GROUP, 0);
+    waitUntil(() -> sendHeartbeat(slow, GROUP, slowMember) == Errors.UNKNOWN_MEMBER_ID);
+    leaveGroup(fast, fastMember);
+    restartNode();
+    Requests.identifyAsJavaClient(slow);
 
     assertThat(joinGroup(slow, GROUP, log).members()).hasSize(1);
   }

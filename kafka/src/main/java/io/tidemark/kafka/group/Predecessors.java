@@ -182,9 +182,8 @@ final class Predecessors {
   /** Returns false if a join without a member id is known to be that of a new client. */
   private static boolean mayHaveLostMemberId(Caller caller, Request header) {
     return switch (caller.getSoftware()) {
-      case JAVA -> false;
       case RECENT_LIBRDKAFKA, OTHER -> header.getCorrelationId() > MAX_FIRST_JOIN_CORRELATION_ID;
-      case UNNAMED -> true;
+      case JAVA, UNNAMED -> true;
     };
   }
 
