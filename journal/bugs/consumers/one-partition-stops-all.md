@@ -24,3 +24,5 @@ A read without a consumer now defers a partition too, also partition 0. One from
 in `ShardTest.instanceThatReachesOnlyACutOffFollowerLosesItsShards`: an instance cannot tell an outage from its own isolation. A fix needs a lease from each partition's own leader.
 
 **Open: assignors with user data,** such as that of Kafka Streams, can repeat the assignment there, so no partition is withheld from them (`WithheldPartitionsTest`).
+
+A later independent test showed the same skip for a read from a checkpoint that does not fence its consumer. That read is no longer deferred either (`ReadOptionsTest`).

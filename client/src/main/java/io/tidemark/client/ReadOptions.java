@@ -145,10 +145,10 @@ public final class ReadOptions {
     return consumerName;
   }
 
-  /** Returns whether a later opening could skip records, because the end and the floor move meanwhile. */
+  /** Returns whether a later opening could skip records, because the end, the floor and checkpoints move. */
   boolean hasMovingStart() {
-    return fromOffset == LogRequest.FROM_END
-        || follow && fromOffset == LogRequest.FROM_FLOOR && fromTime == null && consumerName.isEmpty();
+    return fromOffset == LogRequest.FROM_END || !consumerName.isEmpty()
+        || follow && fromOffset == LogRequest.FROM_FLOOR;
   }
 
   SubscriptionSpec createSpec(BlockingClient client, Response.LogLocation location, long startOffset) {
