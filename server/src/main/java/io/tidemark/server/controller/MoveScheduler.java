@@ -155,7 +155,8 @@ final class MoveScheduler implements MoveDriver.Listener {
     List<MoveInfo> moves = drivers.values().stream().map(MoveDriver::describeMove).toList();
     List<Long> pendingLogIds = Stream.concat(layout.getNodes().stream().filter(node -> node.getNode().isVacating())
         .flatMap(node -> node.getLogIds().stream()),
-        underReplicatedLogIds.stream().filter(id -> !drivers.containsKey(id)))
+        Stream.concat(underReplicatedLogIds.stream(), context.unrecordedMoves.listLogIds().stream())
+            .filter(id -> !drivers.containsKey(id)))
         .distinct().toList();
     boolean isRebalancing = config.rebalanceDelay().isPresent() && balanceOutdated
         || moves.stream().anyMatch(move -> move.reason() == MoveReason.REBALANCE);

@@ -26,6 +26,10 @@ final class UnrecordedMoves {
     return movesByLogId.getOrDefault(logId, List.of());
   }
 
+  List<Long> listLogIds() {
+    return List.copyOf(movesByLogId.keySet());
+  }
+
   /** A superseded move counts too, because the catalog makes every target a host until the last move ends. */
   boolean hasMoveTo(int nodeId) {
     return movesByLogId.values().stream().flatMap(List::stream)

@@ -26,6 +26,27 @@ class MoveReportTest extends ControllerScenario {
     assertThat(response).isNotInstanceOf(Response.MoveList.class);
   }
 
+  /** {@code node moves --wait} ends at the first list without work, also while the records of moves are written. */
+  @Test
+  void listsWorkUntilRebalancingHasEnded() {
+    startCluster(6, Map.of("rebalance-delay", "5s"));
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 6);
+    List<Response.LogLocation> logs = IntStream.range(0, 8)
+        .mapToObj(index -> cluster.createLog("log-" + index, Map.of("max-bytes", "1MiB"))).toList();
+    logs.forEach(log -> moveLog(log, List.of(1, 2, 3, 4, 5)));
+    cluster.runFor(Duration.ofSeconds(2));
+    long deadlineNanos = cluster.getScheduler().getNowNanos() + Duration.ofSeconds(30).toNanos();
+
+    for (Response.MoveList list = listMoves(); !list.moves().isEmpty() || list.pendingCount() > 0; list = listMoves()) {
+      assertThat(cluster.getScheduler().getNowNanos()).isLessThan(deadlineNanos);
+    }
+
+    List<List<Integer>> voters = logs.stream().map(this::getVoters).toList();
+    assertThat(voters).anyMatch(nodeIds -> nodeIds.contains(6));
+    cluster.runFor(Duration.ofSeconds(10));
+    assertThat(logs).extracting(this::getVoters).isEqualTo(voters);
+  }
+
   @Test
   void rebalancingWaitsForItsDelayAfterAnOperatorsMove() {
     startCluster(6, Map.of("rebalance-delay", "5s"));
