@@ -1,77 +1,86 @@
 # Open work
 
-What is unfinished, unexplained or next, as of `c492e6f9`. Disk format 4 is the only new version of release 0.4.0, and is not released yet. The Maven version is still 0.3.0.
-[Known issues](../docs/known-issues.md) lists the open bugs. Of its 76 rows, 28 have no test: 4 of the 21 losses and wrong answers, and 12 of the 17 on load.
+What is unfinished, unexplained or next, as of `efd2d15d`. Disk format 4 is the only new version of release 0.4.0, and is not released yet.
+[Known issues](../docs/known-issues.md) lists the open bugs. Of its 72 rows, 21 have no test in CI, including 5 of the 15 losses and wrong answers.
 
 ## First: losses and wrong answers with a fix left to try
 
 | Bug | Next |
 | --- | --- |
-| After a restore of format 3, a restart before the raise ends the suspension of rights and of Kafka reads. `access confirm` is refused until the raise | [Store the restore on the node](bugs/restores/gaps-after-restores.md) |
-| `log delete` removes an unlisted partition whose absent voter joined after the backup | The same entry |
-| A token of a whole log cannot verify a part of its partitions, and one of partition 0 notices no opening elsewhere | Commit the change once in partition 0, and let the servers finish it ([entry](bugs/consumers/token-of-first-partition-covers-others.md)) |
-| Dead letters with another client id are lost if their queue exists | Hold the sink's checkpoint after a refusal |
-| Kafka Streams can store a retry twice; kafkajs can with a timeout below 0.8 s, and undo a rewind with mixed commits | Each is the rest of a fix; no further attempt was made |
-| A member that loses its connection in a batch overlaps with its successor; `acks=0` is reordered across brokers | Wait for its poll interval; fence by client, not by connection |
-| A restore to the end can lack the floor's snapshot; a retired instance's backup races a sweep | Let a cut wait for the upload of its snapshot; pin before the first read |
-| A lookup by time skips cut records behind a future timestamp | Keep more than one timestamp of the cut records |
+| `--confirm-rights` grants a revoked right again | [Three cases](bugs/archive/confirmation-repeats-revoked-grant.md); the first is a few lines |
+| A node that is upgraded over ten minutes after a restore accepts revoked rights, while others suspend them | A suspended node appends `SuspendRights` again at the raise |
+| `acks=0` is reordered across brokers | [One attempt](bugs/kafka/acks-zero-reordered-after-move.md) caused four regressions, and was undone |
+| A Kafka member that loses its connection overlaps with its successor | [Four attempts](bugs/kafka/member-overlaps-after-lost-connection.md) stalled healthy groups for 300 s. Accept a former coordinator's commits instead |
+| kafkajs repeats a send after a future event time and a cut | One further duplicate, with past times only, was seen once and not reproduced |
+| A log that was cut before it got its archive can be restored without the floor's snapshot | Found by reading; reproduce it |
 
-The other rows of that table concern releases before 0.4.0, or restores that look like a power loss.
+The other rows of that table are the rest of a fix, or concern releases before 0.4.0.
 
 ## Promises that gained a condition
 
-Each should be restored or confirmed as a limit. [Review 303](reviews/303-changed-tests.md) has the details.
+Each should be restored or confirmed as a limit. Reviews [303](reviews/303-changed-tests.md) and [331](reviews/331-changed-tests.md) list them. Since the first, these conditions are gone:
+the exemption of Kafka Streams, the lock-out by unclosed sessions, the suspension after 1,024 unregistered names, and a checkpoint that returned although it was refused. These of the first remain:
 
-- Kafka Streams is exempt from the single storage of a retry, and a Kafka lookup ignores a cut record whose timestamp is over an hour later.
-- An archive forks once half of the voters lose their markers, instead of all. That is the price of telling a rehearsal on a former host from its original.
-- A node that is short of heap refuses sessions, which takes `session expire` to end, and forgets Kafka producers early.
-- Only kafka-clients and librdkafka 2.14 or later read from their rack ([decision 282](decisions/282-limits-of-kafka-consumers.md)). aiokafka on an idle log needs `consumer resume` after a rewind.
-- A log that had 1,024 unregistered names before format 4 [suspends every new `assign` reader](bugs/kafka/upgrade-suspends-every-new-consumer.md).
-- The checkpoint of an instance that has joined returns although a full log has refused it.
-- Without the metadata log's majority, only `admin-users` can administer a log.
-- The manual's contradictions on clocks, hash collisions, three HTTP settings, `cleanup.policy=compact` and recreated logs were settled by naming the exception.
+- An archive forks once half of the voters lose their markers. A Kafka lookup ignores a cut record whose timestamp is over an hour later.
+- Only kafka-clients and librdkafka 2.14 or later read from their rack. aiokafka on an idle log needs `consumer resume` after a rewind.
+- Without the metadata log's majority, only `admin-users` can administer a log. Kafka producers are forgotten early on a node that is short of heap.
+
+## Tried and undone
+
+| Attempt | Why |
+| --- | --- |
+| Ordering `acks=0` across brokers | One stopped follower reordered or dropped records |
+| A limit on the commands of a full log's holder | It locked out the real holder |
+| Stopping a follower with a small heap | It could cost a majority |
+| Withholding a full partition from a Kafka group | The group never freed it |
+| Reading shards without partition 0 | Two instances held one shard |
+| Deferring a partition of a read from the floor or a checkpoint | It skipped records |
+| Accepting a store without its newest object | It lost records |
+
+[Commands behind a retained record](bugs/cluster/plain-use-stops-log.md) cannot be cut, and a full log on full disks refuses a first snapshot above its quota (entry 234).
 
 ## Not done
 
-- **Tests that became weaker** (review 303). `FairOverloadTest` got a capacity that was chosen after three others failed, so its threshold is untested. Two cases of `RestoredRightsTest` went from three nodes to one
-  after a failure in five runs, so the suspension on followers is untested.
-- **Tests that may hide a bug.** Five classes on limited links still pass only with some seeds; [review 299](reviews/299-seeds-of-the-link-tests.md) found no wrong answer in 100. `SharedReadTest` failed when a message grew by
-  8 bytes. `PausedReadersTest` passes without its fix. Seed 833 of the archive campaign waits for `trust-disks`, which the campaign never runs.
+- **No whole run of `.ci/run` has passed on this code;** see the checks below. Its parts add up to about 35 minutes, against a limit of 40.
+- **Changes that no independent test or review has seen:** `6532ac62`, `2b87f90c`, `8acd736d` and `efd2d15d`. `2b87f90c` removed the case of a new Java client from two tests of `ReplacedGroupTest`, with the behavior.
+- **Two of 10,000 seeds fail `Progress`,** and both are known issues. In 37587, markers are lost before format 4, and uploads wait for an upgrade that the run never finishes. In 38783 the last append comes
+  2.1 s after a failed upload, probably within its backoff; that the log then recovers was not shown. Neither is fixed. Seed 40129, of 600 more at `efd2d15d`, fails like 38783.
+- **Weaker tests:** the five of review 331. Five classes on limited links pass only with some seeds ([299](reviews/299-seeds-of-the-link-tests.md)). No case of `PausedReadersTest` fails without the fix of entry 210.
+  Several new tests were never run without their fix, and few on real processes were repeated five times.
 - **Possible flakes.** `RecordingClientIT` has single calls with a timeout of 2 s. `ArchiveFaultsIT` and `ProcessFaultsIT` fail with no cut if their shards are [never opened](bugs/consumers/shard-held-twice.md).
-  Few new tests on real processes were repeated five times. `ConsumerContractTest` takes about five minutes.
-- **Fixes that no independent test has seen:** the archive's changes after `b529bbaf` (the floor of a fork, end marks in batches, the check of the last root), the last rule for kafkajs's timestamps, the check of a
-  registration's digest, the converted batches of 0.1.0, and reads of deleted records through a proxy or Kafka.
-- **Rows without any attempt:** the producers' rows of "Kafka clients", three rows of "Restores", a smaller heap, [evictions on disks with room](bugs/retention/evictions-on-disks-with-room.md), and readers beyond a proxy's cache,
-  which can stay behind for as long as the load lasts.
-- **Coverage.** `fault-tests/run-oversized-upgrade` is not in CI. [Entry 286](measurements/286-default-nodes-at-their-limits.md) lists the limits at which no node ran. Nobody has shown that a proxy's shares of memory fit at once,
-  repeated the run in which a late budget gave `DISK_FULL`, run `many-logs` at its full rate, or the full job with TLS and faults. NFS, directory buckets and lifecycle rules are only documented.
-- **Runs on the final code:** the soak, 10,000 seeds, all mutants, every mode of the promise check, and the Kafka ecosystem.
-- **`mvn verify` takes 12 min 2 s on two cores,** against a limit of 10. That was one run, as root, while other cores were busy. `simulation` takes 197 s, `kafka` 79 and `server` 71. Tag the doubled restore classes `long` first.
-- `docs/performance.md` lacks entries [248](measurements/248-last-rows.md), [281](measurements/281-cost-of-format-4.md) and [304](measurements/304-where-the-time-goes.md), and its `many-logs` row predates the fix of that benchmark.
-
-Given up, with a proof or an attempt: [commands behind a retained record](bugs/cluster/plain-use-stops-log.md) cannot be cut, a full log on full disks refuses a first snapshot above its quota (entry 234), and
-accepting a store without its newest object lost records, and was undone.
+- **Rows without any attempt in code:** the table "Kafka clients" (decision 320 argues from the clients' source), three rows of "Restores", four of the archive (decision 290), the disk quota, and readers beyond a proxy's cache.
+- **Coverage.** No node ran with 20,000 connections or 256 read replicas ([325](measurements/325-remaining-limits.md)). `fault-tests/run-oversized-upgrade` is not in CI. Nobody has run `many-logs` at its full rate, the full job with TLS and faults,
+  or `ok-to-stop` as an independent test. NFS, directory buckets and lifecycle rules are only documented.
+- **Runs on the final code:** the soak, all mutants, the other modes of the promise check, and the Kafka ecosystem.
+- **`mvn verify` takes 11 min 42 s on two cores,** against a limit of 10. That was one run, while other cores were busy. `simulation` takes 179 s, and the slowest classes are `SimulationRunTest` 27 s, `StoredDataTest` 20 s, `MutantTest` 19 s, `PartitionedClientTest` 12 s.
+- `docs/performance.md` lacks the costs of [entry 281](measurements/281-cost-of-format-4.md) and entry [304](measurements/304-where-the-time-goes.md), and its `many-logs` row predates the fix of that benchmark.
 
 ## Leads of independent tests, not run
 
-- Under a read quota one of 64 partitions got nothing for 80 s, where 0.3.0 served each. librdkafka groups resume 20 to 45 s after a long outage. After two rewinds, aiokafka and librdkafka with manual commits stayed on error 44.
-- Two concurrent openings of a named partitioned session may fence both. An evicted sharded projection drops its only state at a handover. A Kafka group with the name of a filtered consumer gets all records.
-- After `trust-disks` on empty disks, `log delete` and `log restore` once restored the empty fork. `archive retire` refuses after a restore in place, and reported several sites for one upgraded cluster.
-- A transient read error counts as damage. An end mark in an older copy of the store is forgotten. Segments with only commands may escape the budget during an outage of the store. A node of 0.3.0 may stall in a repair from upgraded peers,
-  and cannot parse the token of a whole log. `trust-disks-after`, and all new archive code on S3, are untested.
-- A log raises its format only at its next write, so rules of format 4 may miss idle logs. Repeated `session delete` may exceed a full log's budget.
+- aiokafka's `commit()` got error 44 after plain transfers. Sarama gets error 87 if its retried batch was cut. A paused Java member crashed with error 44 after its successor allowed a cut.
+  An eager librdkafka group stalled for 102 s under repeated transfers. kafkajs and aiokafka members overlapped under rapid kills. A Connect task that started before format 4 never declares its dead letter queue.
+- `SuspensionRecovery` counts as done although no peer answered. The raise of the format may forget a `consumer resume`. The receipt of `access confirm` is forgotten after 1,024 changes of rights.
+  A restore that returns to an earlier snapshot may give its kind to a former admin. A drill of 0.3.0 that ended before its first manifest may block restores.
+- An HTTP `leave` that fails with `DISK_FULL` may release its shards. A name that format 3 forgot stays forgotten once its decision page has expired. `listKnownLogs` once returned a cut-off node's incomplete list.
+  A delayed HTTP join may cause a false `NO_QUORUM`. A slow follower may throttle uploads.
 
-## Checks that passed
+## Checks
 
 | Check | Commit | Result |
 | --- | --- | --- |
-| The 92 external scripts of this release's bugs, without their controls | `9ab9e147` | 92 |
-| The 157 older external scripts | `9ab9e147` | 151. Five fail on 0.3.0 too. One lacked its client, and passed with it at `c492e6f9` |
-| Campaign, seeds 20,001 to 22,000; `run-faults local --seed 8 --duration 2m`; the rolling upgrade from 0.3.0 | `a144adcc` | Passed |
-| `.ci/run` in 29 minutes, the demo, the emulated job, and the rolling upgrade from 0.2.0 | `c492e6f9` | Passed |
-| Archive campaign, 1,000 seeds | `3af0c656` | 999 |
-| Promise check of partitioned logs, seeds 271 to 273 | `b529bbaf` | Passed |
-| Promise check of the features, seeds 271 to 273 | `b529bbaf` | **None passed as recorded.** In 271 the two recorders' clocks differed by 5.3 ms, and all checks pass with that removed. 272 and 273 each reject one `INVALID_ARGUMENT` for a read from a node that had no replica any more |
+| `.ci/run` | `8dd451a7` | **Failed** in a regression script of `acks=0`, by a fix that was then undone. It took 41 minutes under load |
+| `.ci/run` | `70418313` | **Failed** in `ClusterOperationsIT`, by [a race of 0.3.0](bugs/cluster/wait-ends-before-moves.md) that is fixed. The steps after that one passed separately; the stock Kafka clients at `8acd736d` |
+| `mvn verify`; the long tests of `server` and `simulation`; `ClusterOperationsIT`, `ProcessFaultsIT`; the demo | `efd2d15d` | Passed |
+| The 92 external scripts of this release's bugs | `38cd4f45`; controls `c2ee8606` | 92, and 92 controls |
+| The 157 older external scripts | `38cd4f45` | 150, and one more with its client installed. Of the other six, four are known not to apply, one has a race in its setup, and `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
+| Campaign, seeds 30,001 to 40,000 | `b747e46a` | **9,998;** see above |
+| `run-faults local --seed 9 --duration 2m`; the rolling upgrade from 0.3.0 | `b747e46a` | Passed |
+| Archive campaign, 1,000 seeds | `d461add7` | Passed |
+| Soak of an hour; 167 mutants | `c2ee8606` | **One round failed, and one mutant survived** ([330](reviews/330-soak-and-mutants.md)) |
+| Promise check of partitioned logs, seeds 381 to 383 | `f837b4e5` | Passed |
+| Promise check of the features, seeds 381 to 383 | `f837b4e5` | Two passed. **In 381 one node's disk stayed full.** Its power failed a second after the file that filled it was deleted, which probably brought that file back |
+
+That check also rejects `INVALID_ARGUMENT` for a read from one node whose replica has moved. Release 0.3.0 answers the same, and the manual now says so.
 
 ## Next: the main job
 
@@ -98,7 +107,7 @@ The full job verified for ten minutes at 60,000/s. **It has never held 150,000/s
 
 - With TLS, one run took 44% more CPU time than release 0.2.0, and delivered six times later (entry 222).
 - A librdkafka consumer once got no assignment for 90 s. One emulated run with a killed follower had an election.
-- Resident memory rose by up to 196 MiB per node in the ten minutes at 60,000/s.
+- Resident memory rose by up to 196 MiB per node in the ten minutes at 60,000/s, and direct memory by 24 MB in the soak.
 - One run of `conditions` had a p99 of 436 ms, and one of `stall` 1.3 s. Creating thousands of partitions failed twice on overloaded nodes.
 
 ## Structure
@@ -127,4 +136,4 @@ case, because a partitioned consumer now needs partition 0 to start.
 
 ## Working in parallel
 
-Nine checkouts exhaust 32 cores and 128 GiB, since the simulation's test JVMs have no heap limit. Most changes touch `wire-tags.txt` and `formats.md`, so merge those early. Run that module with `-Plong`, and the stock clients with `-Pkafka-clients`, before a merge.
+Nine checkouts exhaust 32 cores and 128 GiB, since the simulation's test JVMs have no heap limit. Most changes touch `wire-tags.txt` and `formats.md`, so merge those early. The tests of `examples` run only with `verify`. Run `simulation` with `-Plong`, and the stock clients with `-Pkafka-clients`, before a merge.

@@ -33,3 +33,18 @@ Each run was `stall` and then the emulated job with proxies and seed 1, alternat
 | `c492e6f9` | 48 | 12.5; 39.7 | Verified; 18.0; 57.6 |
 
 The last three runs show about 2% more CPU time in `stall`, against a single run of the release. The waits differ too much to compare the latencies.
+
+## At `70418313`
+
+The same two workloads, alternately on one 32-core virtual machine, each emulated job with a random seed. Every `stall` run exited with 0, and every emulated job verified.
+
+| Commit | Wait for the host, s | `stall`: p50; p99; p99.9, ms | Host CPU time of both, s |
+| --- | --- | --- | --- |
+| `64a2c9ed` | 41 | 3.0; 9.4; 57 | 2,540 |
+| `70418313` | 13 | 2.3; 6.5; 48 | 2,401 |
+| `64a2c9ed` | 39 | 2.3; 6.5; 56 | 2,368 |
+| `70418313` | 4 | 2.3; 6.7; 62 | 2,384 |
+| `64a2c9ed` | 3 | 2.1; 5.9; 53 | 2,370 |
+| `70418313` | 4 | 2.0; 5.2; 56 | 2,358 |
+
+No cost shows beyond the spread. My command cut off the emulated job's latencies, so those are not compared.

@@ -39,3 +39,4 @@
 | [281 What the fixes of format 4 cost](281-cost-of-format-4.md) | `stall` in turn with 0.3.0 |
 | [286 Default nodes at their limits](286-default-nodes-at-their-limits.md) | No memory error; some limits were not run |
 | [304 Where the main job's time goes](304-where-the-time-goes.md) | At a tenth of the rate on one machine, threads wait for cores |
+| [325 The remaining limits](325-remaining-limits.md) | Default nodes and a proxy at the limits that entry 286 left out |

@@ -33,3 +33,6 @@
 | [298 Checks without evidence](298-recorder-and-proxy-tests.md) | The recorder's change, and the tests of a proxy's memory |
 | [299 A hundred seeds on limited links](299-seeds-of-the-link-tests.md) | No wrong answer, and one state that did not end |
 | [303 Changed tests](303-changed-tests.md) | An overload test with a chosen capacity, a restore test on one node, the kafkajs driver, and promises with new conditions |
+| [326 Capacities of the overload test](326-capacities-of-the-overload-test.md) | Why `FairOverloadTest` failed at other capacities |
+| [330 Soak and mutants](330-soak-and-mutants.md) | A soak that failed by its own workload, and a masked mutant |
+| [331 Changed tests](331-changed-tests.md) | Five weaker tests, and promises with new conditions |
