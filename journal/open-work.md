@@ -69,7 +69,7 @@ the exemption of Kafka Streams, the lock-out by unclosed sessions, the suspensio
 | Check | Commit | Result |
 | --- | --- | --- |
 | `.ci/run` | `8dd451a7` | **Failed** in a regression script of `acks=0`, by a fix that was then undone. It took 41 minutes under load |
-| `.ci/run` | `70418313` | **Failed** in `ClusterOperationsIT`, by [a race of 0.3.0](bugs/cluster/wait-ends-before-moves.md) that is fixed. The steps after that one passed separately; the stock Kafka clients at `8acd736d` |
+| `.ci/run` | `70418313` | **Failed** in `ClusterOperationsIT`, by [a race of 0.3.0](bugs/cluster/wait-ends-before-moves.md) that is fixed. The steps after that one passed separately |
 | `mvn verify`; the long tests of `server` and `simulation`; `ClusterOperationsIT`, `ProcessFaultsIT`; the demo | `efd2d15d` | Passed |
 | The 92 external scripts of this release's bugs | `38cd4f45`; controls `c2ee8606` | 92, and 92 controls |
 | The 157 older external scripts | `38cd4f45` | 150, and one more with its client installed. Of the other six, four are known not to apply, one has a race in its setup, and `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
