@@ -2,6 +2,7 @@ package io.tidemark.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.metrics.LatencyHistogram;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -78,7 +79,23 @@ class MonitoringTest {
       JsonNode proxies = api.get("/api/v1/proxies").assertSuccess().getJson();
 
       assertThat(proxies.get(0).get("rack").asString()).isEqualTo("a");
-      assertThat(api.get(path + NODE.getNode().getHttpAddress()).status()).isEqualTo(400);
+      assertThat(api.get(path + NODE.getNode().getHttpAddress()).assertFailure(503, "UNREACHABLE").get("message")
+          .asString()).contains("is not listed as a read proxy");
+    }
+  }
+
+  @Test
+  void readThroughAProxyIsRetriableUntilItHasAnnouncedItself(@TempDir Path directory) throws IOException {
+    try (var node = new TestNode(directory, Map.of(), true)) {
+      ApiClient nodeApi = node.createApiClient();
+      nodeApi.createLog("orders");
+      ProxyConfig config = node.createProxyConfig(Map.of());
+      String path = "/api/v1/logs/orders/records?proxy=" + config.address();
+
+      nodeApi.get(path).assertFailure(503, "UNREACHABLE");
+      try (var _ = node.startProxy(config)) {
+        nodeApi.get(path).assertSuccess();
+      }
     }
   }
 

@@ -12,6 +12,7 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.http.routing.Arguments;
 import io.tidemark.http.routing.Call;
 import io.tidemark.http.routing.Route;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Identity;
@@ -142,7 +143,9 @@ public final class ReadRoute {
           "proxy=" + proxy + " is refused under TLS, where a node connects only to nodes");
     }
     if (call.getClient().getClusterAdmin().listProxies().stream().noneMatch(listed -> listed.address().equals(proxy))) {
-      throw new IllegalArgumentException("proxy=" + proxy + " is not a running read proxy; see /api/v1/proxies");
+      // The list is in memory only, so a node that has just started lacks the running proxies too.
+      throw TidemarkException.of(ErrorCode.UNREACHABLE, "proxy=" + proxy
+          + " is not listed as a read proxy; retry if it or a node has just started, or see /api/v1/proxies");
     }
     return proxy.toString();
   }
