@@ -26,6 +26,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Retries that differ from their first attempt: kafkajs moves records to other partitions, and Sarama regroups. */
 @ExtendWith(SharedCluster.class)
@@ -235,18 +238,44 @@ class ChangedRetryTest {
         .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
   }
 
-  /** A known issue: the other send's timestamp, which is an event time, seems to follow the cut attempt. */
-  @Test
-  void expectedToFailRefusesARegroupedRetryOfACutAttemptAfterASendWithAFutureEventTime() throws IOException {
-    String topic = createTopic("cut-after-scheduled");
-    assertThat(sendRecordAt(15_000, topic, 1, 0, "scheduled")).isEqualTo(Errors.NONE);
-    assertThat(sendRecordAt(10_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+  /** With a client's clock far behind, only the order of the appends reveals the event time. */
+  @ParameterizedTest
+  @CsvSource({"0, false", "0, true", "86400000, false", "86400000, true"})
+  void refusesARegroupedRetryOfACutAttemptAfterASendWithAFutureEventTime(long clockLagMillis, boolean isOtherCut)
+      throws IOException {
+    String topic = createTopic("cut-after-scheduled-" + clockLagMillis + "-" + isOtherCut);
+    long sendTime = System.currentTimeMillis() - clockLagMillis;
+    assertThat(sendRecordAt(sendTime + 3_600_000, topic, 1, 0, "scheduled")).isEqualTo(Errors.NONE);
+    long appendTime = System.currentTimeMillis();
+    repeatUntil(System::currentTimeMillis, now -> now > appendTime + 10);
+    assertThat(sendRecordAt(sendTime, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+    cluster.trimLog(topic + ":0", 1);
+    if (isOtherCut) {
+      cluster.trimLog(topic + ":1", 1);
+    }
+    reconnect();
+
+    var regrouped = createRequest(topic, 1, Requests.createBatchAt(sendTime + 3_601_000, producerId, 0, 1, "a", "b"));
+
+    assertThat(getPartition(client.<ProduceResponseData>call(regrouped)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(sendRecordAt(sendTime + 3_602_000, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+    assertThat(listEndOffsets(topic)).containsExactly(1L, 1L, 0L);
+    cluster.getAdmin().deleteLog(topic);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3_600_000, 3_600_000})
+  void storesANewSendAtOnceIfALaterSendFollowsTheCutOne(long clockOffsetMillis) throws IOException {
+    String topic = createTopic("cut-before-other" + clockOffsetMillis);
+    long sendTime = System.currentTimeMillis() + clockOffsetMillis;
+    assertThat(sendRecordAt(sendTime, topic, 0, 0, "a")).isEqualTo(Errors.NONE);
+    assertThat(sendRecordAt(sendTime + 5, topic, 1, 0, "b")).isEqualTo(Errors.NONE);
     cluster.trimLog(topic + ":0", 1);
     reconnect();
 
-    var regrouped = createRequest(topic, 2, Requests.createBatchAt(20_000, producerId, 0, 0, "a", "b"));
-
-    assertThat(getPartition(client.<ProduceResponseData>call(regrouped)).errorCode()).isZero();
+    assertThat(sendRecordAt(sendTime + 1_000, topic, 2, 0, "c")).isEqualTo(Errors.NONE);
+    cluster.getAdmin().deleteLog(topic);
   }
 
   /** A known issue: the first assignment returns only after a rotation, which takes one retry per partition. */

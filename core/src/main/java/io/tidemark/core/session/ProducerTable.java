@@ -46,11 +46,13 @@ public final class ProducerTable {
    * @param closed set by a command that only format 1 proposed
    * @param maxTimestamp the highest timestamp of the producer's records in this log, or 0 if that is unknown
    * @param firstSequence the sequence at which the log began to store this epoch, or 0 after 2^30 records
+   * @param appendTimeMillis the leader's time of the last batch, or 0 if that precedes format 4
    */
   record Producer(long producerId, boolean closed, List<StoredBatch> window, int epoch, long maxTimestamp,
-      int firstSequence) {
+      int firstSequence, long appendTimeMillis) {
     Producer copyWindow() {
-      return new Producer(producerId, closed, new ArrayList<>(window), epoch, maxTimestamp, firstSequence);
+      return new Producer(producerId, closed, new ArrayList<>(window), epoch, maxTimestamp, firstSequence,
+          appendTimeMillis);
     }
   }
 
@@ -122,14 +124,15 @@ public final class ProducerTable {
         : createEpochFailure(producerId);
   }
 
-  void recordBatch(long sessionId, long sequence, long contentHash, long baseOffset, ProducerHeader header) {
+  void recordBatch(long sessionId, long sequence, long contentHash, long baseOffset, ProducerHeader header,
+      long appendTimeMillis) {
     if (sessionId == NO_SESSION) {
       return;
     }
     Producer producer = producers.get(~sessionId);
     if (producer == null) {
       producer = new Producer(~sessionId, false, new ArrayList<>(WINDOW_BATCHES), 0,
-          expired.containsId(~sessionId) ? expired.getMaxTimestamp() : 0, 0);
+          expired.containsId(~sessionId) ? expired.getMaxTimestamp() : 0, 0, 0);
     }
     Invariants.checkInvariant(!producer.closed(), "closed producer %s cannot take a batch at offset %s",
         producer.producerId(), baseOffset);
@@ -144,7 +147,7 @@ public final class ProducerTable {
     window.add(batch);
     storeProducer(new Producer(~sessionId, false, window, header.epoch(),
         Math.max(producer.maxTimestamp(), Math.max(header.firstTimestamp(), header.maxTimestamp())),
-        isAtOrAfter(batch.sequence(), firstSequence) ? firstSequence : 0));
+        isAtOrAfter(batch.sequence(), firstSequence) ? firstSequence : 0, appendTimeMillis));
   }
 
   /** Returns 0 if the producer or its timestamps are unknown. */
@@ -157,7 +160,7 @@ public final class ProducerTable {
     Producer producer = producers.get(producerId);
     if (producer == null && expired.containsId(producerId)) {
       return new ProducerWindow(0, List.of(), 0, 0,
-          expired.getMaxTimestamp() > 0 ? expired.getMaxTimestamp() : Long.MAX_VALUE, 0);
+          expired.getMaxTimestamp() > 0 ? expired.getMaxTimestamp() : Long.MAX_VALUE, 0, 0);
     }
     if (producer == null || producer.closed()) {
       return ProducerWindow.EMPTY;
@@ -165,13 +168,14 @@ public final class ProducerTable {
     StoredBatch last = producer.window().getLast();
     return new ProducerWindow(producer.epoch(), producer.window().stream().map(StoredBatch::baseOffset).toList(),
         last.baseOffset() + last.recordCount(), (last.sequence() + last.recordCount()) & Integer.MAX_VALUE,
-        producer.maxTimestamp(), last.contentHash());
+        producer.maxTimestamp(), last.contentHash(), producer.appendTimeMillis());
   }
 
   void closeSession(long sessionId) {
     if (sessionId != NO_SESSION) {
       Producer producer = producers.get(~sessionId);
-      storeProducer(new Producer(~sessionId, true, List.of(), 0, producer == null ? 0 : producer.maxTimestamp(), 0));
+      storeProducer(
+          new Producer(~sessionId, true, List.of(), 0, producer == null ? 0 : producer.maxTimestamp(), 0, 0));
     }
   }
 

@@ -243,8 +243,14 @@ public final class SessionTable {
 
   /** Records a batch that passed {@link #checkBatch}, with the epoch and the timestamps of a Kafka producer. */
   public void recordBatch(long sessionId, long sequence, long lastNumber, long baseOffset, ProducerHeader header) {
+    recordBatch(sessionId, sequence, lastNumber, baseOffset, header, 0);
+  }
+
+  /** Records a committed batch. {@code appendTimeMillis} is the time of its entry, or 0 before format 4. */
+  public void recordBatch(long sessionId, long sequence, long lastNumber, long baseOffset, ProducerHeader header,
+      long appendTimeMillis) {
     if (sessionId < 0) {
-      producers.recordBatch(sessionId, sequence, lastNumber, baseOffset, header);
+      producers.recordBatch(sessionId, sequence, lastNumber, baseOffset, header, appendTimeMillis);
       return;
     }
     Objects.requireNonNull(sessionsById.get(sessionId), "a stored batch belongs to no session").recordBatch(sequence,

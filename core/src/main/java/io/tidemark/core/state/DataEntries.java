@@ -197,7 +197,8 @@ public final class DataEntries {
       }
       ProducerHeader header = ProducerHeader.readHeader(frame, start);
       maxTimestamp = Math.max(maxTimestamp, header.maxTimestamp());
-      sessions.recordBatch(sessionId, sequence, lastNumber, baseOffset, header);
+      sessions.recordBatch(sessionId, sequence, lastNumber, baseOffset, header,
+          formatVersion >= FormatVersion.V4 ? entry.header().timeMillis() : 0);
       row += rowBytes;
     }
     return maxTimestamp;

@@ -27,7 +27,6 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /**
  * One connection's claims on a kafkajs producer in all partitions of a topic. A check claims every partition, and only
@@ -39,9 +38,22 @@ final class ClaimedTopic {
   private static final int MAX_UNCHANGED_ATTEMPTS = 3;
 
   /** The producer's last batch in partition {@code index}. Nothing but a timestamp is known if it has expired. */
-  private record LastBatch(int index, long logId, BatchSummary summary, boolean isExpired) {
-    LastBatch(int index, long logId, BatchSummary summary) {
-      this(index, logId, summary, false);
+  private record LastBatch(int index, long logId, BatchSummary summary, long appendTimeMillis, boolean isExpired) {
+    LastBatch(int index, long logId, BatchSummary summary, long appendTimeMillis) {
+      this(index, logId, summary, appendTimeMillis, false);
+    }
+
+    /**
+     * Returns whether this batch was sent before {@code other}. The timestamp of that one may be a future event time,
+     * so the append times must agree, and it may exceed its append time only if the client's clock seems to be ahead.
+     */
+    boolean precedesBatch(LastBatch other) {
+      return summary.timestamp() < other.summary.timestamp() && appendTimeMillis <= other.appendTimeMillis
+          && (!other.hasFutureTimestamp() || hasFutureTimestamp());
+    }
+
+    private boolean hasFutureTimestamp() {
+      return summary.timestamp() > appendTimeMillis;
     }
   }
 
@@ -149,7 +161,9 @@ final class ClaimedTopic {
         SessionResponse.ProducerDescribed.class, producer -> producer.baseOffsets().isEmpty()
             ? addExpiredBatch(index, log.logId(), producer.maxTimestamp(), lastBatches)
             : scanLocalBatch(log, producer.baseOffsets().getLast(), (batch, _, _) -> {
-              lastBatches.add(new LastBatch(index, log.logId(), BatchSummary.summarizeBatch(batch)));
+              lastBatches
+                  .add(new LastBatch(index, log.logId(), BatchSummary.summarizeBatch(batch),
+                      producer.appendTimeMillis()));
               return false;
             }).thenApply(response -> {
               if (response instanceof Failure) {
@@ -157,7 +171,8 @@ final class ClaimedTopic {
                     .filter(stored -> stored.getNextSequence() == producer.nextSequence())
                     .orElse(sentByHash.getOrDefault(producer.lastContentHash(), BatchSummary.UNKNOWN));
                 lastBatches.add(new LastBatch(index, log.logId(),
-                    content.withPosition(producer.nextSequence(), producer.maxTimestamp())));
+                    content.withPosition(producer.nextSequence(), producer.maxTimestamp()),
+                    producer.appendTimeMillis()));
               }
               return response;
             }));
@@ -177,7 +192,7 @@ final class ClaimedTopic {
   private static CompletableFuture<Response> addExpiredBatch(int index, long logId, long maxTimestamp,
       Set<LastBatch> lastBatches) {
     if (maxTimestamp > 0) {
-      lastBatches.add(new LastBatch(index, logId, BatchSummary.UNKNOWN.withPosition(-1, maxTimestamp), true));
+      lastBatches.add(new LastBatch(index, logId, BatchSummary.UNKNOWN.withPosition(-1, maxTimestamp), 0, true));
     }
     return CompletableFuture.completedFuture(Response.DONE);
   }
@@ -196,10 +211,10 @@ final class ClaimedTopic {
     })).thenApply(_ -> {
       Predicate<BatchSummary> isOtherSend = summary -> !summary.isUnknown()
           && (missingHashes.contains(summary.firstHash()) || missingHashes.contains(summary.lastHash()));
-      long otherTimestamp = lastBatches.stream().map(LastBatch::summary).filter(isOtherSend)
-          .mapToLong(BatchSummary::timestamp).max().orElse(Long.MIN_VALUE);
+      List<LastBatch> others = lastBatches.stream().filter(last -> isOtherSend.test(last.summary())).toList();
+      long minTimestamp = findMinTimestamp(sent);
       return lastBatches.stream().filter(last -> last.summary().isUnknown()
-          ? last.summary().timestamp() >= Math.min(otherTimestamp, findMinTimestamp(sent))
+          ? last.summary().timestamp() >= minTimestamp || others.stream().noneMatch(last::precedesBatch)
           : !isOtherSend.test(last.summary())).toList();
     });
   }
@@ -268,18 +283,13 @@ final class ClaimedTopic {
   private void settleBatches(Map<Integer, BatchSummary> sent, List<LastBatch> repeated) {
     repeated.stream().filter(last -> sent.containsKey(last.index())
         && sent.get(last.index()).sequence() == last.summary().getNextSequence()).forEach(settledBatches::add);
-    long settledTimestamp = findSettledTimestamp(sent, repeated.stream());
+    long minTimestamp = findMinTimestamp(sent);
+    List<LastBatch> settled = repeated.stream().filter(settledBatches::contains)
+        .filter(last -> last.summary().timestamp() < minTimestamp).toList();
     // A cut batch may have had an event time, which says nothing about a batch with the request's own records.
-    long equalTimestamp = findSettledTimestamp(sent, repeated.stream().filter(last -> !last.summary().isUnknown()));
-    repeated.stream().filter(last -> last.summary().isUnknown()
-        ? last.summary().timestamp() <= settledTimestamp
-        : last.summary().timestamp() < equalTimestamp).forEach(settledBatches::add);
-  }
-
-  private long findSettledTimestamp(Map<Integer, BatchSummary> sent, Stream<LastBatch> batches) {
-    long timestamp = findMinTimestamp(sent);
-    return batches.filter(settledBatches::contains).mapToLong(last -> last.summary().timestamp())
-        .filter(settled -> settled < timestamp).max().orElse(Long.MIN_VALUE);
+    repeated.stream().filter(last -> settled.stream().anyMatch(other -> last.summary().isUnknown()
+        ? last.summary().timestamp() == other.summary().timestamp() || last.precedesBatch(other)
+        : !other.summary().isUnknown() && last.precedesBatch(other))).forEach(settledBatches::add);
   }
 
   private static long findMinTimestamp(Map<Integer, BatchSummary> batches) {

@@ -61,10 +61,11 @@ public sealed interface SessionResponse extends Response {
    *
    * @param baseOffsets in increasing order; empty if the log does not know the producer
    * @param lastContentHash identifies the last batch even after it was cut
+   * @param appendTimeMillis the leader's time of the last batch, or 0 if that is unknown
    */
   @WireTag(149)
   record ProducerDescribed(int epoch, List<Long> baseOffsets, int nextSequence, long maxTimestamp,
-      long lastContentHash) implements SessionResponse {}
+      long lastContentHash, long appendTimeMillis) implements SessionResponse {}
 
   /** A {@code claimId} of 0 says that the claim to confirm was replaced. */
   @WireTag(172)
