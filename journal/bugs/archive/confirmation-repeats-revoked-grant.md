@@ -1,11 +1,20 @@
-# `--confirm-rights` grants a revoked right again
+# `--confirm-rights` granted a revoked right again
 
-**Open. Found by** an independent model-run test of that option, with an archive of 0.3.0. Each case repeated twice.
+**Found by** an independent model-run test of that option, with an archive of 0.3.0.
 
-| Case | Cause | Next |
-| --- | --- | --- |
-| `cluster restore --confirm-rights` grants a prefix, which is revoked. `log restore --confirm-rights` then grants the right on its log | `AccessRestorer.confirmLogAccess` limits the grants to the log before it compares them with the recorded ones | Compare first, as `restoreLogAccess` does |
-| An omitted right is granted by hand, and revoked. A confirmation brings it back | Only a restore records a right as given | Compare with the cluster's own history of rights |
-| The restored log is deleted, and another takes its name. A confirmation grants the archived rights on that one | Only the name is matched | Require the log's origin |
+**How it showed.** A confirmation gave back a right that had been granted and revoked since the restore, by hand or as a prefix.
+It also gave the archived rights on a log that had taken the name of the restored one.
 
-No fix was attempted, and no test shows it.
+**Cause.** The command knew only what restores had granted, compared grants for equality, and matched logs by name.
+
+**Fix.** The rights keep their last 1,024 revocations, and `AccessList` returns them. A right that a restore has omitted stays omitted if one of them
+overlaps it, or if the history no longer reaches back to that restore. The archive records the omitted grants by the id of the restored log.
+A prefix that `cluster restore` confirms matches later logs too, as every prefix does.
+
+Rights that no restore has omitted are not compared: a refused `log restore` revokes its own grants, and its repetition must get them again.
+
+**Cost.** Up to 1,024 entries in the rights and in each `AccessList`. One object per restored log with omitted grants. If the command is killed
+just after it has created a log, the grants that name that log must be given by hand.
+
+**Tests.** `RestoredAccessIT.confirmationUndoesNoRevocationOrDeletionSinceTheRestore`, `AccessPolicyTest`,
+`StaleRightsTest.listsOnlyRevocationsOnManagedLogs`.

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  */
 public final class AccessRestore {
   private static final Codec<ArchivedAccess> CODEC = Codec.of(ArchivedAccess.class);
+  private static final Codec<Omission> OMISSION_CODEC = Codec.of(Omission.class);
   private static final String RESTORED_DIRECTORY = "@restored-access/";
   private static final String UNCONFIRMED_DIRECTORY = "@unconfirmed-access/";
 
@@ -43,6 +44,14 @@ public final class AccessRestore {
           unrefuted.tokens().stream().filter(token -> !current.tokens().contains(token)).toList(), List.of());
     }
   }
+
+  /**
+   * Rights that a restore omitted for lack of a confirmation. Its encoding is a disk format.
+   *
+   * @param logId of the restored log to which the grants are limited, or 0 for the rights of a whole site
+   * @param metadataOffset the target's revocations at lower offsets of its metadata log preceded the restore
+   */
+  public record Omission(ArchivedAccess access, long logId, long metadataOffset) {}
 
   /** {@code targetUuid} is empty if the target's nodes state none. */
   public AccessRestore(ArchiveReader reader, String targetId, String targetUuid) {
@@ -82,29 +91,31 @@ public final class AccessRestore {
 
   /** Returns the rights that earlier restores from this archive gave to the target. */
   public List<ArchivedAccess> listRestoredAccess() {
-    return readRecords(RESTORED_DIRECTORY);
+    return readRecords(RESTORED_DIRECTORY, CODEC);
   }
 
   /** Records that the target has received {@code access}. */
   public void recordRestoredAccess(ArchivedAccess access) {
-    putRecord(RESTORED_DIRECTORY, access);
+    if (!access.hasSameContent(ArchivedAccess.EMPTY)) {
+      putRecord(RESTORED_DIRECTORY, CODEC, access);
+    }
   }
 
   /** Returns the rights that earlier restores into the target omitted for lack of a confirmation. */
-  public ArchivedAccess readUnconfirmedAccess() {
-    List<ArchivedAccess> records = readRecords(UNCONFIRMED_DIRECTORY);
-    return new ArchivedAccess(records.stream().flatMap(access -> access.grants().stream()).distinct().toList(),
-        records.stream().flatMap(access -> access.tokens().stream()).distinct().toList(), List.of());
+  public List<Omission> listOmissions() {
+    return readRecords(UNCONFIRMED_DIRECTORY, OMISSION_CODEC);
   }
 
-  /** Records that a later confirmation may give {@code access} to the target. */
-  public void recordUnconfirmedAccess(ArchivedAccess access) {
-    putRecord(UNCONFIRMED_DIRECTORY, access);
+  /** Records that a later confirmation may give the rights of {@code omission} to the target. */
+  public void recordOmission(Omission omission) {
+    if (!omission.access().hasSameContent(ArchivedAccess.EMPTY)) {
+      putRecord(UNCONFIRMED_DIRECTORY, OMISSION_CODEC, omission);
+    }
   }
 
-  private List<ArchivedAccess> readRecords(String directory) {
+  private <T> List<T> readRecords(String directory, Codec<T> codec) {
     return listRecordKeys(directory).stream()
-        .map(key -> ArchiveReader.awaitResult(SealedObjects.readValue(store, key, CODEC))).toList();
+        .map(key -> ArchiveReader.awaitResult(SealedObjects.readValue(store, key, codec))).toList();
   }
 
   private List<String> listRecordKeys(String directory) {
@@ -112,10 +123,10 @@ public final class AccessRestore {
     return targetUuid.isEmpty() ? List.of() : listNames(prefix).stream().map(name -> prefix + name).toList();
   }
 
-  private void putRecord(String directory, ArchivedAccess access) {
-    if (!targetUuid.isEmpty() && !access.hasSameContent(ArchivedAccess.EMPTY)) {
+  private <T> void putRecord(String directory, Codec<T> codec, T value) {
+    if (!targetUuid.isEmpty()) {
       ArchiveReader
-          .awaitResult(SealedObjects.putValue(store, directory + targetUuid + "/" + UUID.randomUUID(), CODEC, access));
+          .awaitResult(SealedObjects.putValue(store, directory + targetUuid + "/" + UUID.randomUUID(), codec, value));
     }
   }
 

@@ -10,14 +10,19 @@ import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessList;
+import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Quota;
+import io.tidemark.protocol.model.Revocations;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -28,28 +33,43 @@ final class AccessRestorer {
   private static final String UNVERIFIED = "it may have been revoked, since the archive's latest rights are damaged or "
       + "release 0.3.0 stored none; to restore all such rights, repeat the command with --confirm-rights";
   private static final String RESTORED_BEFORE = "it was revoked after an earlier restore";
+  private static final String REVOKED = "this cluster has revoked it, or a right that overlaps it";
+  private static final String REVOCATIONS_UNKNOWN =
+      "this cluster no longer knows all its revocations since the restore; grant it again if it is valid";
+  private static final String LOG_MISSING = "this cluster has no log of that name that is known as the restored one";
 
   private final boolean confirmsRights;
+  private final TidemarkClient client;
   private final AccessAdmin admin;
   private final AccessRestore restore;
   private final Output output;
+  /** Those of earlier commands. */
+  private final List<AccessRestore.Omission> omissions;
+  private final long metadataOffset;
 
   AccessRestorer(TidemarkClient client, ArchiveReader reader, Output output, boolean confirmsRights) {
     this.confirmsRights = confirmsRights;
     this.output = output;
+    this.client = client;
     admin = client.getAccess();
-    restore =
-        new AccessRestore(reader, client.getAdmin().describeCluster().clusterId(), admin.listAccess().clusterUuid());
+    AccessList access = admin.listAccess();
+    restore = new AccessRestore(reader, client.getAdmin().describeCluster().clusterId(), access.clusterUuid());
+    omissions = restore.listOmissions();
+    metadataOffset = getRevocations(access).nextOffset();
   }
 
-  /** Restores the grants on the logs of {@code manifests}, and their users' tokens and quotas. */
-  void restoreSiteAccess(List<Manifest> manifests) {
+  /**
+   * Restores the grants on the logs of {@code manifests}, and their users' tokens and quotas. Returns the rights that
+   * await a confirmation, for {@link #recordLogOmission}.
+   */
+  ArchivedAccess restoreSiteAccess(List<Manifest> manifests) {
     if (confirmsRights) {
-      restoreConfirmed(restore.readUnconfirmedAccess());
+      confirmSiteAccess(manifests.stream().map(manifest -> Partitions.getLogName(manifest.keys().logName()))
+          .collect(Collectors.toSet()));
     }
     AccessRestore.Selection selection = selectAccess(manifests);
     if (selection.archived().grants().isEmpty()) {
-      return;
+      return ArchivedAccess.EMPTY;
     }
     printTime(selection);
     AccessList existing = admin.listAccess();
@@ -58,17 +78,55 @@ final class AccessRestorer {
     restoreQuotas(selection, existing, earlier);
     restoreTokens(selection, existing, earlier);
     restore.recordRestoredAccess(selection.current());
-    restore.recordUnconfirmedAccess(selection.getUnconfirmed());
+    restore.recordOmission(new AccessRestore.Omission(selection.getUnconfirmed(), 0, metadataOffset));
+    return selection.getUnconfirmed();
+  }
+
+  /** Records that a confirmation may give the grants of {@code unconfirmed} on {@code log}, but on no successor. */
+  void recordLogOmission(ArchivedAccess unconfirmed, Response.LogLocation log) {
+    restore.recordOmission(new AccessRestore.Omission(limitAccess(unconfirmed, Partitions.getLogName(log.name())),
+        log.logId(), metadataOffset));
   }
 
   /** Restores the grants on an existing log that its restore omitted as unconfirmed. Returns whether there were any. */
   boolean confirmLogAccess(String logName) {
-    ArchivedAccess access = limitAccess(restore.readUnconfirmedAccess(), logName);
-    restoreConfirmed(access);
-    return !access.grants().isEmpty();
+    List<Grant> grants = listOmittedGrants(logName::equals);
+    restoreConfirmed(grants, List.of());
+    return !grants.isEmpty();
   }
 
-  private void restoreConfirmed(ArchivedAccess access) {
+  /** {@code pendingNames} are the logs that this command restores next, with their grants. */
+  private void confirmSiteAccess(Set<String> pendingNames) {
+    List<Grant> omitted =
+        omissions.stream().flatMap(omission -> omission.access().grants().stream()).distinct().toList();
+    // The prefixes come first, since a copy for each of their logs would survive their revocation.
+    restoreConfirmed(omitted.stream().filter(grant -> grant.logPattern().endsWith(Grant.WILDCARD)).toList(),
+        omissions.stream().flatMap(omission -> omission.access().tokens().stream()).distinct().toList());
+    Set<Grant> onRestoredLogs = new LinkedHashSet<>(listOmittedGrants(_ -> true));
+    restoreConfirmed(List.copyOf(onRestoredLogs), List.of());
+    omitGranted(omitted).stream()
+        .filter(grant -> !grant.logPattern().endsWith(Grant.WILDCARD) && !onRestoredLogs.contains(grant)
+            && !pendingNames.contains(grant.logPattern()))
+        .forEach(grant -> printOmission(describeGrant(grant), LOG_MISSING));
+  }
+
+  /** Returns the omitted grants on the restored logs that still exist, and whose name passes {@code nameFilter}. */
+  private List<Grant> listOmittedGrants(Predicate<String> nameFilter) {
+    Set<Long> logIds = client.getAdmin().listLogs().stream()
+        .filter(log -> nameFilter.test(Partitions.getLogName(log.name()))).map(Response.LogLocation::logId)
+        .collect(Collectors.toSet());
+    return omissions.stream().filter(omission -> logIds.contains(omission.logId()))
+        .flatMap(omission -> omission.access().grants().stream()).distinct().toList();
+  }
+
+  /** Returns those of {@code grants} that no grant of the cluster covers. */
+  private List<Grant> omitGranted(List<Grant> grants) {
+    List<Grant> existing = admin.listAccess().grants();
+    return grants.stream().filter(grant -> existing.stream().noneMatch(other -> other.coversGrant(grant))).toList();
+  }
+
+  private void restoreConfirmed(List<Grant> grants, List<ArchivedAccess.Token> tokens) {
+    var access = new ArchivedAccess(omitGranted(grants), tokens, List.of());
     var selection = new AccessRestore.Selection(access, access, access, 0);
     AccessList existing = admin.listAccess();
     List<ArchivedAccess> earlier = restore.listRestoredAccess();
@@ -93,18 +151,19 @@ final class AccessRestorer {
    * Restores the grants on one log, each limited to that log, unless the cluster has the grant itself. They precede
    * {@code createLog}, because a restore cannot be repeated once the log exists, and are revoked if it is refused.
    */
-  void restoreLogAccess(Manifest manifest, Runnable createLog) {
+  void restoreLogAccess(Manifest manifest, Supplier<Response.LogLocation> createLog) {
     AccessRestore.Selection selection = selectAccess(List.of(manifest));
     if (selection.archived().grants().isEmpty()) {
-      createLog.run();
+      var _ = createLog.get();
       return;
     }
     printTime(selection);
     String logName = Partitions.getLogName(manifest.keys().logName());
     UnaryOperator<Grant> limitToLog = grant -> limitGrant(grant, logName);
     List<Grant> added = restoreGrants(selection, admin.listAccess(), restore.listRestoredAccess(), limitToLog);
+    Response.LogLocation log;
     try {
-      createLog.run();
+      log = createLog.get();
     } catch (RuntimeException e) {
       if (RestoreCommands.isRefusal(e)) {
         added.forEach(admin::removeGrant);
@@ -113,7 +172,7 @@ final class AccessRestorer {
       throw e;
     }
     restore.recordRestoredAccess(limitAccess(selection.current(), logName));
-    restore.recordUnconfirmedAccess(limitAccess(selection.getUnconfirmed(), logName));
+    recordLogOmission(selection.getUnconfirmed(), log);
   }
 
   private AccessRestore.Selection selectAccess(List<Manifest> manifests) {
@@ -128,17 +187,24 @@ final class AccessRestorer {
     Set<Grant> existingGrants = Set.copyOf(existing.grants());
     Set<Grant> currentGrants = Set.copyOf(selection.current().grants());
     Set<Grant> earlierGrants = earlier.stream().flatMap(access -> access.grants().stream()).collect(Collectors.toSet());
+    Revocations revocations = getRevocations(existing);
     List<Grant> added = new ArrayList<>();
     for (Grant archived : selection.archived().grants()) {
       Grant grant = limitGrant.apply(archived);
       if (existingGrants.contains(archived) || existingGrants.contains(grant)) {
         continue;
       }
+      Optional<String> conflict = findConflict(revocations,
+          revocations.grants().stream()
+              .anyMatch(revoked -> revoked.overlapsGrant(grant) && !existingGrants.contains(revoked)),
+          omitted -> omitted.grants().stream().anyMatch(grant::overlapsGrant));
       if (!currentGrants.contains(archived)) {
         printOmission(describeGrant(archived),
             selection.unrefuted().grants().contains(archived) ? UNVERIFIED : NOT_CURRENT);
       } else if (earlierGrants.contains(archived) || earlierGrants.contains(grant)) {
         printOmission(describeGrant(archived), RESTORED_BEFORE);
+      } else if (conflict.isPresent()) {
+        printOmission(describeGrant(archived), conflict.get());
       } else {
         admin.addGrant(grant);
         output.printNotice("Restored " + describeGrant(grant) + ".");
@@ -165,6 +231,7 @@ final class AccessRestorer {
     Set<ArchivedAccess.Token> currentTokens = Set.copyOf(selection.current().tokens());
     Set<String> earlierHashes = earlier.stream().flatMap(access -> access.tokens().stream())
         .map(ArchivedAccess.Token::hash).collect(Collectors.toSet());
+    Revocations revocations = getRevocations(existing);
     for (ArchivedAccess.Token token : selection.archived().tokens()) {
       String tokenId = Tokens.getTokenId(token.hash());
       String description = "token " + tokenId + " of user " + token.user();
@@ -173,15 +240,34 @@ final class AccessRestorer {
       if (existingIds.contains(tokenId) || !validity.map(Duration::isPositive).orElse(true)) {
         continue;
       }
+      Optional<String> conflict = findConflict(revocations, revocations.tokenIds().contains(tokenId),
+          omitted -> omitted.tokens().contains(token));
       if (!currentTokens.contains(token)) {
         printOmission(description, selection.unrefuted().tokens().contains(token) ? UNVERIFIED : NOT_CURRENT);
       } else if (earlierHashes.contains(token.hash())) {
         printOmission(description, RESTORED_BEFORE);
+      } else if (conflict.isPresent()) {
+        printOmission(description, conflict.get());
       } else {
         admin.importToken(token.user(), token.hash(), validity);
         output.printNotice("Restored " + description + ".");
       }
     }
+  }
+
+  /**
+   * Returns why a right that an earlier restore omitted must stay omitted. The operator may have granted it since,
+   * which no record in the archive shows.
+   */
+  private Optional<String> findConflict(Revocations revocations, boolean isRevoked,
+      Predicate<ArchivedAccess> containsRight) {
+    return omissions.stream().filter(omission -> isRevoked || omission.metadataOffset() < revocations.fromOffset())
+        .filter(omission -> containsRight.test(omission.access())).findAny()
+        .map(_ -> isRevoked ? REVOKED : REVOCATIONS_UNKNOWN);
+  }
+
+  private static Revocations getRevocations(AccessList access) {
+    return access.revocations().orElse(Revocations.NONE);
   }
 
   private void printTime(AccessRestore.Selection selection) {

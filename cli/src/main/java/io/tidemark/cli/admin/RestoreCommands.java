@@ -4,6 +4,7 @@ import io.tidemark.api.Results;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.store.ArchiveException;
@@ -72,7 +73,8 @@ public final class RestoreCommands {
         + "they were still valid, and those that earlier restores into this cluster omitted for that reason.")
     boolean confirmsRights;
 
-    final void restoreLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
+    /** Returns the location of the log, or of its first partition. */
+    final Response.LogLocation restoreLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
         ArchiveRestore.Target target) {
       Map<String, String> changes = parseAssignments(assignments);
       if (changes.containsKey("archive-uri") || changes.containsKey("archive-origin")) {
@@ -86,20 +88,25 @@ public final class RestoreCommands {
       if (partitionCount > 0 && target.toOffset() != Long.MAX_VALUE) {
         throw createUsageError("--to does not apply to a partitioned log");
       }
-      List<ArchiveRestore> restores = createLog(client, reader, manifests, target, new PendingRestore(actor, reason),
-          changes);
+      List<ArchiveRestore> restores = new ArrayList<>();
+      Response.LogLocation log =
+          createLog(client, reader, manifests, target, new PendingRestore(actor, reason), changes, restores);
       for (int index = 0; index < restores.size(); index++) {
         printRestore(manifests.get(index).keys(), restores.get(index));
       }
+      return log;
     }
 
-    /** Removes its pins if the log was certainly not created, since they would stop deletions for good. */
-    private static List<ArchiveRestore> createLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
-        ArchiveRestore.Target target, PendingRestore request, Map<String, String> settings) {
+    /**
+     * Adds the restore of each manifest to {@code restores}. Removes its pins if the log was certainly not created,
+     * since they would stop deletions for good.
+     */
+    private static Response.LogLocation createLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
+        ArchiveRestore.Target target, PendingRestore request, Map<String, String> settings,
+        List<ArchiveRestore> restores) {
       LogDescriptor descriptor = manifests.getFirst().descriptor();
       String logName = Partitions.getLogName(descriptor.name());
       long attemptId = RANDOM.nextLong();
-      List<ArchiveRestore> restores = new ArrayList<>();
       boolean isRequested = false;
       try {
         manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), target,
@@ -110,13 +117,10 @@ public final class RestoreCommands {
             ? restores.getFirst().settings()
             : ArchiveRestore.combinePartitions(reader, logName, restores, attemptId)).forEach(settings::putIfAbsent);
         isRequested = true;
-        if (descriptor.partitionCount() == 0) {
-          client.getAdmin().createLog(logName, settings, descriptor.firstOffset());
-        } else {
-          client.getAdmin().createPartitionedLog(logName, descriptor.partitionCount(), settings,
-              Optional.of(descriptor.firstOffset()));
-        }
-        return restores;
+        return descriptor.partitionCount() == 0
+            ? client.getAdmin().createLog(logName, settings, descriptor.firstOffset())
+            : client.getAdmin().createPartitionedLog(logName, descriptor.partitionCount(), settings,
+                Optional.of(descriptor.firstOffset()));
       } catch (RuntimeException e) {
         if (!isRequested || isRefusal(e)) {
           restores.forEach(restore -> ArchiveRestore.removeOrigin(reader, restore.settings()));
@@ -200,11 +204,12 @@ public final class RestoreCommands {
         var damagedLogs = new DamagedLogs(getOutput());
         List<List<Manifest>> logs = selectLogs(client, reader, damagedLogs);
         // A repetition skips the logs that exist, so their grants and tokens come first.
-        new AccessRestorer(client, reader, getOutput(), confirmsRights)
-            .restoreSiteAccess(logs.stream().map(List::getFirst).toList());
+        var access = new AccessRestorer(client, reader, getOutput(), confirmsRights);
+        ArchivedAccess unconfirmed = access.restoreSiteAccess(logs.stream().map(List::getFirst).toList());
         for (List<Manifest> manifests : logs) {
           damagedLogs.runForLog(Partitions.getLogName(manifests.getFirst().keys().logName()),
-              () -> restoreLog(client, reader, manifests, ArchiveRestore.Target.END));
+              () -> access.recordLogOmission(unconfirmed,
+                  restoreLog(client, reader, manifests, ArchiveRestore.Target.END)));
         }
         damagedLogs.requireNone();
       });

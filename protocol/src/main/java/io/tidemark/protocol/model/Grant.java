@@ -24,6 +24,22 @@ public record Grant(String user, Right right, String logPattern, String consumer
         : pattern.equals(nameOrPattern);
   }
 
+  /** Returns whether this grant allows everything that {@code other} allows. */
+  public boolean coversGrant(Grant other) {
+    return user.equals(other.user) && right == other.right && matchesPattern(logPattern, other.logPattern)
+        && matchesPattern(consumerPattern, other.consumerPattern);
+  }
+
+  /** Returns whether some operation is allowed by both this grant and {@code other}. */
+  public boolean overlapsGrant(Grant other) {
+    return user.equals(other.user) && right == other.right && overlapsPattern(logPattern, other.logPattern)
+        && overlapsPattern(consumerPattern, other.consumerPattern);
+  }
+
+  private static boolean overlapsPattern(String first, String second) {
+    return matchesPattern(first, second) || matchesPattern(second, first);
+  }
+
   /**
    * Returns this grant if its names and patterns are valid.
    *

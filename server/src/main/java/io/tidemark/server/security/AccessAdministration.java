@@ -12,12 +12,15 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Quota;
+import io.tidemark.protocol.model.Revocations;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
 import io.tidemark.server.runtime.RequiredFields;
 import io.tidemark.server.runtime.Responder;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -168,7 +171,29 @@ final class AccessAdministration {
             .sorted(Comparator.comparing(TokenInfo::user).thenComparingLong(TokenInfo::createdMillis)).toList(),
         image.quotas().stream().filter(quota -> isVisible(identity, quota.user(), Permission.CLUSTER_ADMIN))
             .sorted(Comparator.comparing(Quota::user)).toList(),
-        metadata.getClusterUuid());
+        metadata.getClusterUuid(), Optional.of(listRevocations(identity, image.grants())));
+  }
+
+  /** Limits a revoked grant on a prefix to the logs that {@code identity} administers. */
+  private Revocations listRevocations(Identity identity, List<Grant> grants) {
+    Revocations all = policy.listRevocations();
+    if (security.checkAccess(identity, Permission.CLUSTER_ADMIN).isEmpty()) {
+      return all;
+    }
+    List<String> managedPatterns = grants.stream()
+        .filter(grant -> grant.user().equals(identity.name()) && grant.right() == Right.ADMIN).map(Grant::logPattern)
+        .filter(pattern -> security.checkAccess(identity, Permission.of(Right.ADMIN, pattern)).isEmpty()).toList();
+    List<Grant> managed = new ArrayList<>();
+    for (Grant revoked : all.grants()) {
+      if (managedPatterns.stream().anyMatch(pattern -> Grant.matchesPattern(pattern, revoked.logPattern()))) {
+        managed.add(revoked);
+      } else {
+        managedPatterns.stream().filter(pattern -> Grant.matchesPattern(revoked.logPattern(), pattern))
+            .forEach(
+                pattern -> managed.add(new Grant(revoked.user(), revoked.right(), pattern, revoked.consumerPattern())));
+      }
+    }
+    return new Revocations(all.fromOffset(), all.nextOffset(), managed, List.of());
   }
 
   private boolean isVisible(Identity identity, String owner, Permission toManage) {

@@ -9,6 +9,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Quota;
+import io.tidemark.protocol.model.Revocations;
 import io.tidemark.protocol.model.Right;
 import io.tidemark.protocol.model.TokenInfo;
 import java.util.LinkedHashSet;
@@ -32,7 +33,7 @@ final class AccessPolicy {
   /** The whole policy. Its encoding is a disk format. */
   record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests,
       CommandDeduplicationTable.Image stampedRequests, List<Quota> quotas, long changeMillis, boolean suspended,
-      List<Long> restoreIds, Optional<UpgradeGrants> upgradeGrants) {}
+      List<Long> restoreIds, Optional<UpgradeGrants> upgradeGrants, Optional<RevocationHistory.Image> revocations) {}
 
   /** The grants that allowed every snapshot kind until the first record of format 4, at {@code timeMillis}. */
   record UpgradeGrants(long timeMillis, List<Grant> grants) {}
@@ -50,6 +51,7 @@ final class AccessPolicy {
   private final Set<Long> recentRequests = new LinkedHashSet<>();
   /** Only the records that have a {@code firstIndex}, which every node has applied by the same rules. */
   private final CommandDeduplicationTable stampedRequests = new CommandDeduplicationTable(REMEMBERED_REQUEST_COUNT);
+  private final RevocationHistory revocations = new RevocationHistory();
   private long nextOffset;
   /** The time of the last change, made to rise. Unlike the offset, it orders changes across a restore of the disks. */
   private long changeMillis;
@@ -77,6 +79,7 @@ final class AccessPolicy {
     suspended = image.suspended();
     restoreIds = image.restoreIds();
     upgradeGrants = image.upgradeGrants();
+    revocations.restoreImage(image.revocations().orElse(new RevocationHistory.Image(nextOffset, List.of())));
   }
 
   /** Returns the offset that follows the last applied record. */
@@ -87,7 +90,11 @@ final class AccessPolicy {
   synchronized Image createImage() {
     return new Image(nextOffset, grants.values().stream().flatMap(Set::stream).toList(), List.copyOf(tokens.values()),
         List.copyOf(recentRequests), stampedRequests.createImage(), List.copyOf(quotas.values()), changeMillis,
-        suspended, restoreIds, upgradeGrants);
+        suspended, restoreIds, upgradeGrants, Optional.of(revocations.createImage()));
+  }
+
+  synchronized Revocations listRevocations() {
+    return revocations.listRevocations(nextOffset);
   }
 
   /**
@@ -120,6 +127,9 @@ final class AccessPolicy {
     changeMillis = Math.max(changeMillis + 1, record.timeMillis());
     if (recentRequests.size() > REMEMBERED_REQUEST_COUNT) {
       recentRequests.remove(recentRequests.iterator().next());
+    }
+    if (!record.isReceipt()) {
+      revocations.recordChange(offset, change);
     }
     switch (change) {
       case AccessChange.AddGrant add -> addGrant(add.grant());

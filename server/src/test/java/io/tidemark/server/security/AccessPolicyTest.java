@@ -44,6 +44,18 @@ class AccessPolicyTest {
     assertThat(policy.isSuspended()).isTrue();
   }
 
+  @Test
+  void statesTheOffsetFromWhichItKnowsAllRevocations() {
+    for (int index = 0; index <= RevocationHistory.MAX_ENTRY_COUNT; index++) {
+      applyChange(new AccessChange.RemoveToken("token-" + index), Optional.empty());
+    }
+    var restarted = new AccessPolicy();
+    restarted.restoreImage(policy.createImage());
+
+    assertThat(restarted.listRevocations().fromOffset()).isEqualTo(2);
+    assertThat(restarted.listRevocations().tokenIds()).hasSize(RevocationHistory.MAX_ENTRY_COUNT).startsWith("token-1");
+  }
+
   private void applyChange(AccessChange change, Optional<AccessRecord.Sender> sender) {
     nextOffset++;
     policy.applyRecord(nextOffset, new AccessRecord(nextOffset, "", 0, change, 0, sender), FormatVersion.CURRENT);

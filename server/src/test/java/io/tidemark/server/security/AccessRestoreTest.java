@@ -80,17 +80,17 @@ class AccessRestoreTest {
     Manifest stopped = putManifest("clicks", 1, new ArchivedAccess(List.of(EXACT), List.of(OLD_TOKEN), List.of()));
     putManifest("orders", 2, ArchivedAccess.EMPTY);
     var restore = new AccessRestore(new ArchiveReader(store), "site", "successor-uuid");
-    assertThat(restore.readUnconfirmedAccess().grants()).isEmpty();
+    assertThat(restore.listOmissions()).isEmpty();
 
-    restore.recordUnconfirmedAccess(restore.selectAccess(List.of(stopped)).getUnconfirmed());
+    restore.recordOmission(new AccessRestore.Omission(restore.selectAccess(List.of(stopped)).getUnconfirmed(), 0, 0));
     // The target has the id of the lost cluster, and uploads rights of its own.
     new SiteAccess(3, new ArchivedAccess(List.of(), List.of(), List.of(), "successor-uuid", 1, 3),
         createKeys("events")).putAccess(store).join();
 
-    assertThat(restore.readUnconfirmedAccess().grants()).containsExactly(EXACT);
-    assertThat(restore.readUnconfirmedAccess().tokens()).containsExactly(OLD_TOKEN);
+    assertThat(restore.listOmissions()).extracting(AccessRestore.Omission::access)
+        .containsExactly(new ArchivedAccess(List.of(EXACT), List.of(OLD_TOKEN), List.of()));
     assertThat(selectConfirmed(List.of(stopped)).grants()).containsExactly(EXACT);
-    assertThat(new AccessRestore(new ArchiveReader(store), "site", "other-uuid").readUnconfirmedAccess().grants())
+    assertThat(new AccessRestore(new ArchiveReader(store), "site", "other-uuid").listOmissions())
         .isEmpty();
   }
 

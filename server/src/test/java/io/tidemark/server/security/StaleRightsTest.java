@@ -11,6 +11,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.protocol.message.AccessChange;
+import io.tidemark.protocol.message.AccessList;
 import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.ConsumerResponse;
@@ -295,6 +296,19 @@ class StaleRightsTest implements MetadataPort, Connection {
     Message response = sendRequest(Identity.ofUser("former"), publication);
 
     assertThatThrownBy(() -> assertThat(response).isInstanceOf(Failure.class)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void listsOnlyRevocationsOnManagedLogs() {
+    commitChange(new AccessChange.AddGrant(new Grant("owner", Right.ADMIN, "orders")));
+    commitChange(new AccessChange.RemoveGrant(new Grant("former", Right.READ, "o*")));
+    commitChange(new AccessChange.RemoveGrant(new Grant("former", Right.APPEND, "payments")));
+    commitChange(REVOCATION);
+
+    var list = (AccessList) sendRequest(Identity.ofUser("owner"), new AccessRequest.ListAccess());
+
+    assertThat(list.revocations().orElseThrow().grants()).containsExactly(new Grant("former", Right.READ, "orders"));
+    assertThat(list.revocations().orElseThrow().tokenIds()).isEmpty();
   }
 
   @Test
