@@ -308,6 +308,24 @@ class QuotaTest extends Scenario {
     assertThat(reader.subscribeCount).isOne();
   }
 
+  /** The proxy has the records in its cache, so it can send them in the task that accepts the subscription. */
+  @Test
+  void limitsTheFirstReadFromTheCacheOfAProxy() {
+    int proxyId = cluster.addProxy(PROXY_RACK, "1MiB").getHostId();
+    TailReader unlimited = new TailReader(this, 0, cluster.createClient(ClientOptions.builder().rack(PROXY_RACK)));
+    cluster.runFor(ofSeconds(1));
+    storeRecords(150);
+    unlimited.awaitEndOfLog();
+    setQuota(Quota.UNLIMITED, RATE);
+    TailReader reader = new TailReader(this, 0, cluster.createClient(ClientOptions.builder().rack(PROXY_RACK), USER));
+
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(List.of(unlimited.servingNodeId, reader.servingNodeId)).containsOnly(proxyId);
+    assertThat(reader.nextOffset).isBetween(55L, 70L);
+    reader.awaitEndOfLog();
+  }
+
   /** Returns a client that sends each record as a batch. */
   private SimulatedClient connectUser() {
     return cluster.createClient(ClientOptions.builder().batchBytes(1), USER);
