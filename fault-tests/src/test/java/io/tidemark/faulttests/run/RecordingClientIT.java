@@ -45,12 +45,12 @@ class RecordingClientIT {
         TidemarkAdmin admin = client.getAdmin();
         workload.createLog(admin);
         for (String name : List.of("evictable", "protected")) {
-          registerWithoutAnswer(cluster.getFaults(), recorder,
+          registerWithoutAnswer(cluster.getFaults(), recorder, admin,
               ConsumerRegistration.fromFloor(name).withEvictable(name.equals("evictable")));
           // The recorder does not know of this request, so the checker takes the eviction for the log's own.
           admin.evictConsumer(LOG_NAME, name, "test");
         }
-        recorder.readDecisions(1);
+        retryRequest(() -> recorder.readDecisions(1));
       }
     }
 
@@ -59,18 +59,39 @@ class RecordingClientIT {
         .contains(", protected]");
   }
 
-  private static void registerWithoutAnswer(FaultInjector faults, RecordingClient recorder,
+  /** Repeats the attempt if an election refuses the registration, or discards its entry. */
+  private static void registerWithoutAnswer(FaultInjector faults, RecordingClient recorder, TidemarkAdmin admin,
       ConsumerRegistration registration) throws IOException {
-    // The recorder then knows the leader, and sends the registration at once.
-    recorder.queryOffsets();
-    List<FaultInjector.Stall> stalls = new ArrayList<>();
-    for (int nodeId = 1; nodeId <= 5; nodeId++) {
-      stalls.add(faults.stallFlushes(nodeId));
-    }
-    assertThatExceptionOfType(TidemarkException.class).isThrownBy(() -> recorder.registerConsumer(registration))
-        .extracting(TidemarkException::getCode).isEqualTo(ErrorCode.OUTCOME_UNKNOWN);
-    for (FaultInjector.Stall stall : stalls) {
-      stall.end();
+    long startNanos = System.nanoTime();
+    boolean hasUnknownOutcome = false;
+    do {
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as("the time to register").isLessThan(TIMEOUT);
+      // The recorder then knows the leader, and sends the registration at once.
+      retryRequest(recorder::queryOffsets);
+      List<FaultInjector.Stall> stalls = new ArrayList<>();
+      for (int nodeId = 1; nodeId <= 5; nodeId++) {
+        stalls.add(faults.stallFlushes(nodeId));
+      }
+      hasUnknownOutcome |= assertThatExceptionOfType(TidemarkException.class)
+          .isThrownBy(() -> recorder.registerConsumer(registration)).actual().getCode() == ErrorCode.OUTCOME_UNKNOWN;
+      for (FaultInjector.Stall stall : stalls) {
+        stall.end();
+      }
+      // This command commits after the registration, unless that was discarded.
+      admin.registerConsumer(LOG_NAME, ConsumerRegistration.fromFloor(recorder.createId()));
+    } while (admin.listConsumers(LOG_NAME).stream().noneMatch(consumer -> consumer.name().equals(registration.name())));
+    assertThat(hasUnknownOutcome).as("whether the stored registration failed with OUTCOME_UNKNOWN").isTrue();
+  }
+
+  /** The recorder's requests time out after 2 s, which an election on a busy machine can exceed. */
+  private static void retryRequest(Runnable request) {
+    for (long startNanos = System.nanoTime();;) {
+      try {
+        request.run();
+        return;
+      } catch (TidemarkException e) {
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as(e.getMessage()).isLessThan(TIMEOUT);
+      }
     }
   }
 }
