@@ -22,6 +22,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -98,6 +99,7 @@ class ObjectStoresTest {
 
   /** A directory can be opened, and fails each read, as a file with a bad sector does. */
   @Test
+  @Tag("long")
   void unreadableObjectIsDamagedOnlyIfTheMarkerIsReadable() throws IOException {
     Files.createFile(Files.createDirectory(directory.resolve("object")).resolve("content"));
     try (var stores = new ObjectStores(NO_OPTIONS)) {
@@ -111,19 +113,22 @@ class ObjectStoresTest {
     }
   }
 
+  /** The marker is a pipe, so the store blocks on it between its failed read and the retry. */
   @Test
-  void objectThatIsUnreadableForAMomentIsNotDamaged() throws IOException, InterruptedException {
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void objectThatIsUnreadableForAMomentIsNotDamaged() throws IOException {
     Path unreadable = Files.createDirectory(directory.resolve("unreadable"));
     Files.createFile(unreadable.resolve("content"));
     Path object = Files.createSymbolicLink(directory.resolve("object"), unreadable);
     Path intact = Files.write(directory.resolve("intact"), new byte[]{7});
+    Path marker =
+        Files.move(createPipe(), Files.createDirectory(directory.resolve(ObjectStore.MARKER_DIRECTORY)).resolve("1"));
     try (var stores = new ObjectStores(NO_OPTIONS)) {
-      ObjectStore store = stores.openStore(directory.toUri().toString());
-      store.putObject(ObjectStore.MARKER_DIRECTORY + "/1", List.of(new byte[1])).join();
+      CompletableFuture<byte[]> read = stores.openStore(directory.toUri().toString()).readObject("object", 0, 1);
 
-      CompletableFuture<byte[]> read = store.readObject("object", 0, 1);
-      Thread.sleep(50);
-      Files.move(intact, object, StandardCopyOption.ATOMIC_MOVE);
+      try (var _ = Files.newOutputStream(marker)) {
+        Files.move(intact, object, StandardCopyOption.ATOMIC_MOVE);
+      }
 
       assertThat(read.join()).containsExactly(7);
     }
