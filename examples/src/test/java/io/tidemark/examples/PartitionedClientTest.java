@@ -39,6 +39,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,6 +48,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** The Java client's operations over all partitions of a log. */
 @ExtendWith(TestCluster.Resolver.class)
+@Tag("long")
 class PartitionedClientTest {
   private static final int PARTITION_COUNT = 4;
   private static final Map<String, String> SETTINGS = Map.of("max-bytes", "16MiB");

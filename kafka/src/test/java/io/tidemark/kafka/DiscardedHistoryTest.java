@@ -18,11 +18,13 @@ import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** Readers whose position belongs to a deleted log, or to records that a restore has discarded. */
 @ExtendWith(SharedCluster.class)
+@Tag("long")
 class DiscardedHistoryTest {
   private static final String GROUP = "indexer";
 

@@ -35,6 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Requests that reach a node other than the leader of their log. */
+@Tag("long")
 class ForwardingTest {
   private static final int NODE_COUNT = 3;
   private static final Map<String, String> SETTINGS = Map.of("leader-balance-interval", "off");
@@ -189,7 +190,6 @@ class ForwardingTest {
   }
 
   @Test
-  @Tag("long")
   void failsAForwardedFetchWhoseReplicasAreGone(@TempDir Path directory) throws IOException {
     try (TestCluster large = startNodes(directory, 6)) {
       String log = large.createLog(1);

@@ -12,6 +12,7 @@ import java.util.List;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +20,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** A commit may arrive after its client has timed out and continued on another connection. */
 @ExtendWith(SharedCluster.class)
+@Tag("long")
 class LateCommitTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})

@@ -13,11 +13,13 @@ import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 /** A group that one partition shows holds the floor of every partition of its topic. */
 @ExtendWith(SharedCluster.class)
+@Tag("long")
 class PartitionedGroupTest {
   @Test
   void commitToOnePartitionHoldsThePartitionsThatRefuseTheGroup(TestCluster cluster) throws IOException {

@@ -14,10 +14,12 @@ import java.util.concurrent.TimeoutException;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
 @ExtendWith(SharedCluster.class)
+@Tag("long")
 class PipelinedFramesTest {
   @Test
   void leavesLargeFramesBehindAWaitingFetchInTheSocket(TestCluster cluster) throws Exception {

@@ -12,10 +12,12 @@ import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.protocol.Errors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A power loss of all nodes looks like a restore, which suspends the commits of readers with assign. */
+@Tag("long")
 class PowerLossTest {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3);
 

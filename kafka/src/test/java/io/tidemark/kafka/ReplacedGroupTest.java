@@ -21,10 +21,12 @@ import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A group whose members the coordinator has lost gives no partition away while one of them is within a batch. */
+@Tag("long")
 class ReplacedGroupTest {
   private static final String GROUP = "indexer";
 

@@ -17,10 +17,12 @@ import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Logs that were restored to offset 2, and have grown to offset 10 since. */
+@Tag("long")
 class RestoredLogTest {
   private static TestCluster cluster;
   private static String fetchedLog;

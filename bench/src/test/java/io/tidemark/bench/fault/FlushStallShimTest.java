@@ -10,6 +10,7 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -61,6 +62,7 @@ class FlushStallShimTest {
   }
 
   @Test
+  @Tag("long")
   void endsOnlyTheStallWhoseControllerIsSuspended() throws Exception {
     Process controlledWriter = startWriter(2);
     FaultInjector.Stall stall = shim.stallFlushes(2, controlledWriter.pid());

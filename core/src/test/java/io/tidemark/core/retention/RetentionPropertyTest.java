@@ -22,6 +22,7 @@ class RetentionPropertyTest {
 
   /** The second log is decoded from its checkpoint before every step, as a replica that keeps restarting would be. */
   @Property(tries = 100, seed = "1")
+  @net.jqwik.api.Tag("long")
   void randomHistoriesKeepEveryRetentionPromiseOnEveryReplica(@ForAll long seed, @ForAll boolean positionPolicy) {
     checkHistory(seed, Map.of("snapshot-policy", positionPolicy ? "position" : "required"));
   }

@@ -37,6 +37,7 @@ class SimulationRunTest {
   }
 
   @Test
+  @Tag("long")
   void seedReproducesItsRunWithAndWithoutTrace() {
     for (long seed = 1; seed <= 3; seed++) {
       List<String> firstTrace = new ArrayList<>();

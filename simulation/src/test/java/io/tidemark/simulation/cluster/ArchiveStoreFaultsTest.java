@@ -20,11 +20,13 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A store that is unavailable, outdated, full or damaged, and the remedies that the manual gives. */
+@Tag("long")
 class ArchiveStoreFaultsTest extends ArchiveScenario {
   @Test
   void damagedNewestManifestAndAChangeOfLeaderKeepTheInstance() {

@@ -26,11 +26,13 @@ import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The controller shrinks a budget only from current figures, and only for a claim that it grants. */
+@Tag("long")
 class BudgetDivisionTest extends ControllerScenario {
   private static final Map<String, String> SMALL_DISKS = Map.of("disk-capacity", "32MiB");
   private static final Map<String, String> POSITION_POLICY = Map.of("snapshot-policy", "position");

@@ -10,12 +10,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * The controller's requests in each phase of a cluster's life. {@code -Dscale.nodes=1000} runs it at full size and
  * prints each phase's simulated duration, the time that the controller's node spent in tasks, and its requests.
  */
+@Tag("long")
 class ControllerScaleTest {
   private static final int CLUSTER_SIZE = Integer.getInteger("scale.nodes", 15);
   private static final int LOG_COUNT = Integer.getInteger("scale.logs", 10 * CLUSTER_SIZE);

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @SuppressWarnings("NullAway.Init") // Each test calls createHistories.
 @ParameterizedClass(name = "erasesMarkers={0}")
 @ValueSource(booleans = {false, true})
+@Tag("long")
 class DiscardedBlobsTest extends RestoreScenario {
   private Response.LogLocation log;
   private List<SimulatedFileSystem.Image> discardedImages;

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** All nodes are restored, and later one node from the discarded history, in which a log had other members. */
 @ParameterizedClass(name = "erasesMarkers={0}")
 @ValueSource(booleans = {false, true})
+@Tag("long")
 class DiscardedMembershipTest extends RestoreScenario {
   private static final List<Integer> NODE_IDS = List.of(1, 2, 3, 4, 5, 6, 7);
 

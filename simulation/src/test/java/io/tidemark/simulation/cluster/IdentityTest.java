@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores, formatted disks and changed addresses, which are beyond the invariants of a single history. */
 @ParameterizedClass(name = "erasesMarkers={0}")
 @ValueSource(booleans = {false, true})
+@Tag("long")
 class IdentityTest extends RestoreScenario {
   @ParameterizedTest
   @ValueSource(strings = {"payments", "_schemas"})

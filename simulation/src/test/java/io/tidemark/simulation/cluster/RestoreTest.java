@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Restores that leave some disks, or the catalog, in another history than the rest. */
 @ParameterizedClass(name = "erasesMarkers={0}")
 @ValueSource(booleans = {false, true})
+@Tag("long")
 class RestoreTest extends RestoreScenario {
   @Test
   void resumesMovedLogOnTrustAfterRestoreOfAllNodes() {

@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A full log gets room for the snapshots that free it, and no other log loses records for that. */
+@Tag("long")
 class SnapshotSpaceTest extends ControllerScenario {
   private static final int MAX_BYTES = 8 << 20;
   private static final long USABLE_BYTES = SpaceDivision.computeUsableBytes(32 << 20);
@@ -159,19 +160,16 @@ class SnapshotSpaceTest extends ControllerScenario {
   }
 
   @Test
-  @Tag("long")
   void abandonedUploadEvictsNoConsumerOfAnIdleLog() {
     assertThat(getFloorOffset(appendBesideAbandonedUpload(0))).isZero();
   }
 
   @Test
-  @Tag("long")
   void abandonedUploadEvictsNoConsumerOfAGrowingLog() {
     assertThat(getFloorOffset(appendBesideAbandonedUpload(16))).isZero();
   }
 
   @Test
-  @Tag("long")
   void growingLogNeedsNoEvictionWithoutTheUpload() {
     cluster.createLog("payments", POSITION_POLICY);
     Response.LogLocation log = createPinnedLog();
@@ -183,7 +181,6 @@ class SnapshotSpaceTest extends ControllerScenario {
 
   @ParameterizedTest
   @ValueSource(strings = {"0", "8MiB"})
-  @Tag("long")
   void fullLogAbortsNoPausedUploadOfItsNeighbor(String maxBytes) {
     Response.LogLocation uploading = cluster.createLog("payments",
         maxBytes.equals("0") ? POSITION_POLICY : Map.of("max-bytes", maxBytes));

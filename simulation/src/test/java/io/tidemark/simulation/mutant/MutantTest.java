@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -16,6 +17,7 @@ class MutantTest {
 
   @ParameterizedTest
   @MethodSource("readMutants")
+  @Tag("long")
   void appliesToTheCurrentSourceAndCompiles(Mutant mutant, @TempDir Path outputDirectory) throws IOException {
     mutant.compileTo(outputDirectory);
 

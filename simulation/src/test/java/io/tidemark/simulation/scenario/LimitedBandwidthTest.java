@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** With default settings, the append rate exceeds the bandwidth of every link. */
+@Tag("long")
 class LimitedBandwidthTest extends LoadScenario {
   LimitedBandwidthTest() {
     super(Environment.NETWORK_NAMESPACES);
@@ -41,7 +42,6 @@ class LimitedBandwidthTest extends LoadScenario {
   }
 
   @Test
-  @Tag("long")
   void delaysNoAppendWhenAPausedFollowerResumes() {
     measureLoad(1, ofMillis(300));
     nodeB.pause();
@@ -73,7 +73,6 @@ class LimitedBandwidthTest extends LoadScenario {
 
   /** The empty append that tests for a loss must not name an entry that it can overtake. */
   @Test
-  @Tag("long")
   void restartsNoStreamAtTheStartOfAnOverload() {
     MessageRule rejections = filter.holdMessages(ConsensusMessage.AppendRejected.class, _ -> true);
 
@@ -84,7 +83,6 @@ class LimitedBandwidthTest extends LoadScenario {
 
   /** The followers must share runs again, or the leader's links carry too many copies for the former load. */
   @Test
-  @Tag("long")
   void clearsTheBacklogOfAnOverloadUnderTheFormerLoad() {
     runLoad(3, ofMillis(400));
 
@@ -105,7 +103,6 @@ class LimitedBandwidthTest extends LoadScenario {
   }
 
   @Test
-  @Tag("long")
   void catchesUpFromOtherFollowersAtTheFullRate() {
     nodeB.kill();
     measureLoad(1, ofMillis(1000));
@@ -119,7 +116,6 @@ class LimitedBandwidthTest extends LoadScenario {
   }
 
   @Test
-  @Tag("long")
   void delaysNoAppendWhileTwoFollowersCatchUp() {
     List<SimulatedNode> rack = List.of(nodeB, nodeC);
     rack.forEach(SimulatedNode::kill);

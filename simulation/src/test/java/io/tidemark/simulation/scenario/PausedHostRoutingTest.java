@@ -4,9 +4,11 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Direct sends fit the links, but hosts are delayed for a moment, as shared machines are. */
+@Tag("long")
 class PausedHostRoutingTest extends LoadScenario {
   private static final double LOAD = 0.2;
 
