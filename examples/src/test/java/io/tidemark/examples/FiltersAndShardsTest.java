@@ -146,8 +146,11 @@ class FiltersAndShardsTest {
     }
     HttpResponse<String> refusal = postJoin("{\"instance\":\"" + state + "\",\"leave\":true}");
     assertThat(refusal.statusCode()).as(refusal.body()).isEqualTo(507);
+    // A resumption waits for the leader, which would assign a released shard to this other instance.
+    String otherState = client.joinConsumer(logName, "indexer").suspend(Long.MAX_VALUE);
+    client.joinConsumer(logName, ReadOptions.fromCheckpoint("indexer"), otherState, null).suspend(Long.MAX_VALUE);
     assertThat(postJoin("{\"instance\":\"" + state + "\",\"limit\":1}").body())
-        .contains("\"uncommitted_shards\":[0]");
+        .contains("\"uncommitted_shards\":[0]", "\"shards\":[0]");
     try (ShardedConsumer consumer = client.joinConsumer(logName, ReadOptions.fromCheckpoint("indexer"), state, null)) {
       admin.unregisterConsumer(logName, "audit");
       TestCluster.waitUntil("the checkpoint is repeated",

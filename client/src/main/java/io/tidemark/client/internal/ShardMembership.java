@@ -50,12 +50,17 @@ public final class ShardMembership {
   private final CompletableFuture<Response> firstAssignment = new CompletableFuture<>();
   private Assignment assignment = new Assignment(0, List.of());
   private @Nullable Failure failure;
+  /** Why the last renewal has failed, if the leader has refused it for now. */
+  private @Nullable Failure overload;
+  /** The last renewal of a resumed instance, once it has an assignment. */
+  private LogRequest.@Nullable RenewShards answeredRenewal;
   private long instanceId;
   private long sequence;
   private long leaseStartNanos;
   private long lastUseNanos;
   private boolean hasLeft;
   private boolean isSuspended;
+  private boolean isResumed;
   private boolean hasReportedOutage;
 
   /** The leader of {@code location} assigns the shards. */
@@ -74,14 +79,14 @@ public final class ShardMembership {
 
   /** Starts the renewals for a suspended {@code member}. Completes with its assignment, or stops them and fails. */
   public synchronized CompletableFuture<Response> resume(Member member, Collection<Integer> shards) {
+    isResumed = true;
     instanceId = member.instanceId();
     sequence = member.sequence();
     heldShards.addAll(shards);
     leaseStartNanos = client.getEventLoop().getNanoTime();
     member.reservations()
         .ifPresent(image -> reservations.restoreImage(image, shardCount, member.leaseAgeMillis(), leaseStartNanos));
-    client.getEventLoop().schedule(Limits.SHARD_LEASE.toNanos(), () -> firstAssignment.completeExceptionally(
-        TidemarkException.of(ErrorCode.NO_QUORUM, "no leader has renewed the instance's lease; repeat the request")));
+    client.getEventLoop().schedule(Limits.SHARD_LEASE.toNanos(), this::failResumption);
     join();
     return firstAssignment.whenComplete((unused, error) -> {
       if (error != null) {
@@ -127,7 +132,13 @@ public final class ShardMembership {
   /** Releases all shards. The result never fails, because the lease expires anyway. */
   public synchronized CompletableFuture<Response> leave() {
     hasLeft = true;
-    return sendRenewal(List.of()).exceptionally(ignored -> Response.DONE);
+    return client.callLeader(location, createRenewal(List.of()), RENEWAL_TIMEOUT)
+        .exceptionally(ignored -> Response.DONE);
+  }
+
+  private synchronized void failResumption() {
+    firstAssignment.completeExceptionally(TidemarkException.of(overload != null ? overload
+        : Failure.of(ErrorCode.NO_QUORUM, "no leader has renewed the instance's lease; repeat the request")));
   }
 
   private void expireLease() {
@@ -151,17 +162,32 @@ public final class ShardMembership {
     if (sendNanos - lastUseNanos > MAX_IDLE_NANOS) {
       handleResponse(Response.DONE, sendNanos);
     } else {
-      sendRenewal(Stream.concat(heldShards.stream(), assignment.shards().stream()).distinct().toList())
-          .exceptionally(Failures::unwrapFailure).thenAccept(response -> handleResponse(response, sendNanos));
+      LogRequest.RenewShards renewal =
+          createRenewal(Stream.concat(heldShards.stream(), assignment.shards().stream()).distinct().sorted().toList());
+      client.callLeader(location, renewal, RENEWAL_TIMEOUT).exceptionally(Failures::unwrapFailure)
+          .thenAccept(response -> handleRenewal(renewal, response, sendNanos));
     }
   }
 
-  private CompletableFuture<Response> sendRenewal(List<Integer> shards) {
+  /**
+   * A resumed instance repeats the sequence of an unchanged renewal. Its state may be resumed again after a lost
+   * response, and the leader refuses that repetition until it has reached the highest sequence.
+   */
+  private LogRequest.RenewShards createRenewal(List<Integer> shards) {
     Set<Integer> held = new HashSet<>(shards);
-    return client.callLeader(location,
-        new LogRequest.RenewShards(location.logId(), consumerName, instanceId, sequence++, shardCount, shards, hasLeft,
-            reservations.getShards().stream().filter(shard -> !hasLeft && !held.contains(shard)).toList()),
-        RENEWAL_TIMEOUT);
+    List<Integer> reserved =
+        reservations.getShards().stream().filter(shard -> !hasLeft && !held.contains(shard)).toList();
+    boolean isUnchanged = answeredRenewal != null && !hasLeft && answeredRenewal.heldShards().equals(shards)
+        && answeredRenewal.reservedShards().equals(reserved);
+    answeredRenewal = null;
+    return new LogRequest.RenewShards(location.logId(), consumerName, instanceId,
+        isUnchanged ? sequence - 1 : sequence++, shardCount, shards, hasLeft, reserved);
+  }
+
+  private synchronized void handleRenewal(LogRequest.RenewShards renewal, Response response, long sendNanos) {
+    answeredRenewal = isResumed && response instanceof ConsumerResponse.ShardAssignment ? renewal : null;
+    overload = response instanceof Failure refusal && refusal.code() == ErrorCode.OVERLOADED ? refusal : null;
+    handleResponse(response, sendNanos);
   }
 
   private synchronized void handleResponse(Response response, long sendNanos) {

@@ -58,19 +58,31 @@ public final class JoinRoute {
     Arguments arguments = call.getArguments();
     var lines = new RecordLines(call, recordMemory, arguments.findNumber("limit").orElse(DEFAULT_LIMIT));
     boolean isLeaving = arguments.isSet("leave");
+    String state = arguments.findText("instance").orElse("");
     try (ShardedConsumer consumer = call.getClient().joinConsumer(call.getLogName(),
-        ReadOptions.fromCheckpoint(arguments.requireName("name")), arguments.findText("instance").orElse(""),
+        ReadOptions.fromCheckpoint(arguments.requireName("name")), state,
         recordMemory.createReadMemory(call.getExchange()))) {
-      if (isLeaving) {
-        consumer.checkpoint();
-        writeState(call.startLines(), "", List.of(), List.of());
-        return;
+      JsonResponse response;
+      long endOffset = Long.MAX_VALUE;
+      try {
+        if (isLeaving) {
+          consumer.checkpoint();
+          writeState(call.startLines(), "", List.of(), List.of());
+          return;
+        }
+        RecordBatch batch = consumer.poll(POLL_TIMEOUT);
+        response = lines.start();
+        if (!batch.isEmpty()) {
+          endOffset = lines.writeRecords(isPartitioned ? OptionalInt.of(consumer.getPartition()) : OptionalInt.empty(),
+              batch, consumer.getPositionToken());
+        }
+      } catch (RuntimeException e) {
+        // The client still has the state, and may repeat the request. Closing would release its shards.
+        if (!state.isEmpty()) {
+          consumer.suspend(Long.MAX_VALUE);
+        }
+        throw e;
       }
-      RecordBatch batch = consumer.poll(POLL_TIMEOUT);
-      JsonResponse response = lines.start();
-      long endOffset = batch.isEmpty() ? Long.MAX_VALUE
-          : lines.writeRecords(isPartitioned ? OptionalInt.of(consumer.getPartition()) : OptionalInt.empty(), batch,
-              consumer.getPositionToken());
       List<Integer> shards = consumer.listShards();
       writeState(response, consumer.suspend(endOffset), shards, consumer.listUncommittedShards());
     }

@@ -3,13 +3,16 @@ package io.tidemark.simulation.scenario;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.ShardMembership;
 import io.tidemark.client.internal.SubscriptionSpec;
+import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.RecordFilter;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
@@ -80,6 +83,63 @@ class ShardTest extends Scenario {
     assertThat(pollInstances()).containsExactly(0, SHARD_COUNT);
   }
 
+  /** An HTTP instance that is processing its records is suspended, and that time does not shorten its wait. */
+  @Test
+  void expectedToFailMovesTheShardsOfADeadInstanceToABusyResumedOneWhileEachLeaderLastsLessThanALease() {
+    joinInstances(2);
+    instances.getFirst().suspend();
+    ShardMembership busy = instances.getLast();
+    List<Integer> shards = busy.claimAssignment().shards();
+
+    for (int electionCount = 0; electionCount < 10; electionCount++) {
+      transferLeadership(electionCount % 2 == 0 ? nodeB : nodeA);
+      for (int requestCount = 0; requestCount < 4; requestCount++) {
+        ShardMembership.Member member = busy.suspend();
+        cluster.runFor(ofSeconds(1));
+        busy = resumeInstance(member, shards);
+        shards = busy.claimAssignment().shards();
+      }
+    }
+
+    List<Integer> finalShards = shards;
+    assertThat(finalShards).hasSizeGreaterThanOrEqualTo(SHARD_COUNT / 2);
+    assertThatThrownBy(() -> assertThat(finalShards).hasSize(SHARD_COUNT)).isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void resumesTheSameStateAgainWithoutDelayAfterALongPoll() {
+    joinInstances(1);
+    List<Integer> shards = instances.getFirst().claimAssignment().shards();
+    ShardMembership.Member member = instances.getFirst().suspend();
+    ShardMembership lost = resumeInstance(member, shards);
+    cluster.runFor(ofSeconds(3));
+    lost.suspend();
+    long startNanos = cluster.getScheduler().getNowNanos();
+
+    assertThat(resumeInstance(member, shards).claimAssignment().shards()).isEqualTo(shards);
+
+    assertThat(cluster.getScheduler().getNowNanos() - startNanos).isLessThan(NORMAL_LATENCY.toNanos());
+  }
+
+  @Test
+  void refusesAnOutdatedStateWithoutBlamingTheMajority() {
+    joinInstances(1);
+    List<Integer> shards = instances.getFirst().claimAssignment().shards();
+    ShardMembership.Member outdated = instances.getFirst().suspend();
+    ShardMembership current = resumeInstance(outdated, shards);
+    for (int requestCount = 0; requestCount < 5; requestCount++) {
+      current = resumeInstance(current.suspend(), shards);
+    }
+    var delayed = new ShardMembership(client.getAsyncClient(), log, "indexer", SHARD_COUNT);
+
+    Failure failure =
+        cluster.awaitResult(delayed.resume(outdated, shards).handle((_, error) -> Failures.unwrapFailure(error)));
+
+    assertThat(failure.code()).isEqualTo(ErrorCode.OVERLOADED);
+    assertThat(failure.message()).contains("overtaken");
+    assertThat(current.claimAssignment().shards()).isEqualTo(shards);
+  }
+
   /** To this instance, the log looks as if it had no majority. */
   @Test
   void instanceThatReachesOnlyACutOffFollowerLosesItsShards() {
@@ -141,6 +201,14 @@ class ShardTest extends Scenario {
       instances.getLast().join();
     }
     runUntil("equal shares", () -> pollInstances().stream().allMatch(size -> size == SHARD_COUNT / instances.size()));
+  }
+
+  /** Continues an instance as an HTTP request does, and returns once it has its assignment. */
+  private ShardMembership resumeInstance(ShardMembership.Member member, List<Integer> shards) {
+    var instance = new ShardMembership(client.getAsyncClient(), log, "indexer", SHARD_COUNT);
+    instances.add(instance);
+    cluster.awaitResult(instance.resume(member, shards));
+    return instance;
   }
 
   /** Returns the number of shards of each instance, and checks that no two hold the same. */
