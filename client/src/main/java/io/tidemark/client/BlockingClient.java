@@ -135,11 +135,18 @@ final class BlockingClient {
     return listLogs(nodeId, false);
   }
 
-  List<Response.LogLocation> listLogs(int nodeId, boolean acceptsUnconfirmed) {
+  List<Response.LogLocation> listKnownLogs() {
+    return listLogs(0, true);
+  }
+
+  private List<Response.LogLocation> listLogs(int nodeId, boolean acceptsUnconfirmed) {
     List<Response.LogLocation> logs = new ArrayList<>();
     long fromLogId = 0;
     do {
-      Response.LogList page = callAnyNode(new NodeRequest.ListLogs(fromLogId, PAGE_SIZE, nodeId, acceptsUnconfirmed),
+      // Later pages go to the node that has answered for the first.
+      Response.LogList page = Failures.castResponse(await(acceptsUnconfirmed && fromLogId == 0
+          ? async.listKnownLogs(PAGE_SIZE, timeout)
+          : async.callAnyNode(new NodeRequest.ListLogs(fromLogId, PAGE_SIZE, nodeId, acceptsUnconfirmed), timeout)),
           Response.LogList.class);
       logs.addAll(page.logs());
       fromLogId = page.nextLogId();

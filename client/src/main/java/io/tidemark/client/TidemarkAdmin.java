@@ -154,7 +154,7 @@ public final class TidemarkAdmin {
 
   /** Like {@link #listLogs}, but while the metadata log has no majority it returns what one node last knew. */
   public List<Response.LogLocation> listKnownLogs() {
-    return client.listLogs(0, true);
+    return client.listKnownLogs();
   }
 
   /** Deletes a log and its records. Fails with the code LOG_IN_USE while consumers are registered. */

@@ -39,6 +39,9 @@ import java.util.stream.IntStream;
  * {@link TidemarkException}.
  */
 public final class AsyncClient implements AutoCloseable {
+  /** Covers three nodes that each wait for the metadata log in vain, and the answer of a fourth. */
+  private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(2);
+
   private final ClientContext context;
 
   /** Creates a client that connects on first use. It draws from {@code random} only here and on {@code loop}. */
@@ -75,6 +78,18 @@ public final class AsyncClient implements AutoCloseable {
   /** Sends a request to the bootstrap nodes, and to nodes learned since, until one answers it. */
   public CompletableFuture<Response> callAnyNode(Message request, Duration timeout) {
     return AnyNodeCall.toContacts(context, request, timeout).submit();
+  }
+
+  /**
+   * Returns the first {@code maxCount} logs. A node that is cut off answers only if no node has confirmed its list
+   * within {@link #CONFIRMATION_TIMEOUT}.
+   */
+  public CompletableFuture<Response> listKnownLogs(int maxCount, Duration timeout) {
+    return callAnyNode(new NodeRequest.ListLogs(0, maxCount, 0),
+        timeout.compareTo(CONFIRMATION_TIMEOUT) < 0 ? timeout : CONFIRMATION_TIMEOUT)
+        .exceptionallyCompose(error -> Failures.isTransient(Failures.unwrapFailure(error))
+            ? callAnyNode(new NodeRequest.ListLogs(0, maxCount, 0, true), timeout)
+            : CompletableFuture.failedFuture(error));
   }
 
   /** Sends a request without payload to the log's leader until a leader answers it. */
