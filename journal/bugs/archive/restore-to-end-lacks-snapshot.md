@@ -14,6 +14,6 @@ a full log could not leave a store that is gone, since that takes a trim. It is 
 be replaced by one that is never uploaded.
 
 **Cost.** The archive keeps cut records until a covering snapshot is uploaded. The state holds up to one more manifest per
-kind. A log that was cut before it got its archive has no earlier floor until its first snapshot is uploaded.
+kind. A log that was cut before it got its archive has [no earlier floor](late-archive-lacks-floor-snapshot.md).
 
 **Test.** `RestoredFloorTest`.

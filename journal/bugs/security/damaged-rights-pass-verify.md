@@ -9,7 +9,7 @@ tokens could not be brought back.
 objects show. Reading the code found three more gaps: `verify` skipped restore points, a `lost+found` was taken for a
 log, and a damaged `retired` object of any instance stopped the uploads of a fork.
 
-**Limit.** A damaged retirement of a fork's own source still stops it, since the pins that it released are unknown.
+A damaged retirement of a fork's own source was [fixed later](../archive/damaged-retirement-stops-fork.md).
 
 **Test.** `ArchiveAuditTest`, `AccessRestoreTest.takesDamagedSiteObjectForRevocation`, and
 `ArchiveStoreFaultsTest.damagedRetirementOfAnotherInstanceStopsNoFork`.

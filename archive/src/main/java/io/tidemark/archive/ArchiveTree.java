@@ -10,8 +10,10 @@ import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -106,6 +108,12 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
     return findPath(selects, 1).thenCompose(path -> readNode(path.getLast()));
   }
 
+  /** Returns the instances that stored the objects, the latest first. It omits those under an unreadable node. */
+  CompletableFuture<List<ArchiveKeys>> listOwners() {
+    Set<ArchiveKeys> owners = new LinkedHashSet<>();
+    return collectOwners(roots, owners).thenApply(_ -> List.copyOf(owners));
+  }
+
   /** Returns the entries of a block. They are on the heap, and need no release. */
   public CompletableFuture<List<Entry>> readBlock(ArchiveRef block) {
     return cache.readSlice(store, block.slice()).thenApply(bytes -> {
@@ -163,6 +171,16 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
     return selected.isEmpty() || selected.get().level() <= minLevel
         ? CompletableFuture.completedFuture(path)
         : readNode(selected.get()).thenCompose(node -> extendPath(path, node.children(), selects, minLevel));
+  }
+
+  private CompletableFuture<Void> collectOwners(List<ArchiveRef> refs, Set<ArchiveKeys> owners) {
+    return Futures.runInSequence(refs.reversed(), ref -> {
+      owners.add(ArchiveKeys.parseOwner(ref.slice().key()));
+      return ref.level() == 1
+          ? CompletableFuture.completedFuture(null)
+          : ArchiveException.recoverDamage(readNode(ref))
+              .thenCompose(node -> collectOwners(node.map(IndexNode::children).orElse(List.of()), owners));
+    });
   }
 
   private CompletableFuture<IndexNode> readNode(ArchiveRef ref) {

@@ -4,11 +4,11 @@ import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.codec.Codec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
 
 /**
  * An operator's statement that an instance will never run again. The only log that was restored from it then deletes
@@ -29,13 +29,29 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
         .thenApply(Optional::isPresent);
   }
 
-  /** Returns {@code keys} and its sources, up to the first that is not retired. Their pins may have been released. */
-  public static CompletableFuture<List<ArchiveKeys>> listReleasedSources(ObjectStore store, ArchiveKeys keys) {
-    return ArchiveException.recoverMissing(SealedObjects.readValue(store, keys.getRetirementKey(), CODEC))
-        .thenCompose(found -> found.flatMap(Retirement::pointKey).flatMap(RestorePoint::parseSource)
-            .map(source -> listReleasedSources(store, source))
-            .orElseGet(() -> CompletableFuture.completedFuture(List.of())))
-        .thenApply(sources -> Stream.concat(Stream.of(keys), sources.stream()).toList());
+  /**
+   * Returns {@code keys} and its sources, up to the first that is not retired. Their pins may have been released.
+   *
+   * @param tree the objects that a fork of {@code keys} inherits
+   */
+  public static CompletableFuture<List<ArchiveKeys>> listReleasedSources(ArchiveTree tree, ArchiveKeys keys) {
+    List<ArchiveKeys> chain = new ArrayList<>(List.of(keys));
+    return Futures.repeatWhile(() -> findSource(tree, chain)
+        .thenApply(source -> source.filter(found -> !chain.contains(found)).map(chain::add).isPresent()))
+        .thenApply(_ -> chain);
+  }
+
+  /**
+   * Returns the source of the last of {@code chain} if that is retired. If its retirement is damaged, the source is the
+   * latest other owner of an object in {@code tree}.
+   */
+  private static CompletableFuture<Optional<ArchiveKeys>> findSource(ArchiveTree tree, List<ArchiveKeys> chain) {
+    return ArchiveException
+        .recoverMissing(SealedObjects.readValue(tree.store(), chain.getLast().getRetirementKey(), CODEC))
+        .thenApply(found -> found.flatMap(Retirement::pointKey).flatMap(RestorePoint::parseSource))
+        .exceptionallyCompose(error -> ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED)
+            ? tree.listOwners().thenApply(owners -> owners.stream().filter(owner -> !chain.contains(owner)).findFirst())
+            : CompletableFuture.failedFuture(error));
   }
 
   /** Returns the highest floor of the retired instances of {@code logName} that began at {@code firstOffset}, or 0. */
@@ -43,13 +59,8 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
     AtomicLong highestOffset = new AtomicLong();
     return store
         .listNames(logName + "/", "", Integer.MAX_VALUE).thenCompose(instances -> Futures.runInSequence(instances,
-            instance -> ArchiveException
-                .recoverMissing(
-                    SealedObjects.readValue(store, new ArchiveKeys(logName, instance).getRetirementKey(), CODEC))
-                // The damage of an unrelated instance must not stop the uploads of a fork.
-                .exceptionallyCompose(error -> ArchiveException.hasKind(error, ArchiveException.Kind.DAMAGED)
-                    ? CompletableFuture.completedFuture(Optional.empty())
-                    : CompletableFuture.failedFuture(error))
+            // The damage of an unrelated instance must not stop the uploads of a fork.
+            instance -> readIntact(store, new ArchiveKeys(logName, instance))
                 .thenAccept(found -> found
                     .filter(retired -> retired.descriptor.filter(log -> log.firstOffset() == firstOffset).isPresent())
                     .ifPresent(retired -> highestOffset.accumulateAndGet(retired.floorOffset, Math::max)))))
@@ -60,20 +71,34 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
    * Pins again what the retired {@code keys} and its retired sources had released, because a backup of it runs.
    * {@code forkPinKey} must be stored. It does nothing if {@code keys} is not retired.
    */
-  public static CompletableFuture<Void> restorePins(ObjectStore store, ArchiveKeys keys, String forkPinKey) {
-    return ArchiveException.recoverMissing(SealedObjects.readValue(store, keys.getRetirementKey(), CODEC))
-        .thenCompose(found -> found.flatMap(Retirement::pointKey).map(pointKey -> {
-          ArchiveKeys source = RestorePoint.parseSource(pointKey).orElseThrow();
-          // The former pin may have been a restore point, whose name another content must not take.
-          String newKey = source.getRestoreDirectory() + forkPinKey.substring(forkPinKey.lastIndexOf('/') + 1);
-          return ArchiveException.recoverMissing(store.readObject(pointKey, 0, 1))
-              .thenCompose(pin -> pin.isPresent() ? CompletableFuture.<Void>completedFuture(null)
-                  : store.putObject(newKey, List.of(new byte[1])).thenCompose(
-                      _ -> SealedObjects.putValue(store, keys.getRetirementKey(), CODEC,
-                          new Retirement(Optional.of(newKey), found.get().descriptor, found.get().floorOffset,
-                              found.get().hostIds))))
-              .thenCompose(_ -> restorePins(store, source, forkPinKey));
-        }).orElseGet(() -> CompletableFuture.completedFuture(null)));
+  public static CompletableFuture<Void> restorePins(ArchiveTree tree, ArchiveKeys keys, String forkPinKey) {
+    List<ArchiveKeys> chain = new ArrayList<>(List.of(keys));
+    // Each source is pinned before its retirement is read, since an operator may retire it meanwhile.
+    return Futures.repeatWhile(() -> findSource(tree, chain)
+        .thenCompose(found -> found.filter(source -> !chain.contains(source))
+            .map(source -> restorePin(tree.store(), chain.getLast(), source, forkPinKey)
+                .thenApply(_ -> chain.add(source)))
+            .orElseGet(() -> CompletableFuture.completedFuture(false))));
+  }
+
+  /** A damaged retirement cannot name the new pin, so nothing releases that. */
+  private static CompletableFuture<Void> restorePin(ObjectStore store, ArchiveKeys keys, ArchiveKeys source,
+      String forkPinKey) {
+    // The former pin may have been a restore point, whose name another content must not take.
+    String newKey = source.getRestoreDirectory() + forkPinKey.substring(forkPinKey.lastIndexOf('/') + 1);
+    return readIntact(store, keys).thenCompose(found -> found.filter(retired -> retired.pointKey.isPresent())
+        .map(retired -> ArchiveException.recoverMissing(store.readObject(retired.pointKey.orElseThrow(), 0, 1))
+            .thenCompose(pin -> pin.isPresent() ? CompletableFuture.<Void>completedFuture(null)
+                : store.putObject(newKey, List.of(new byte[1]))
+                    .thenCompose(_ -> SealedObjects.putValue(store, keys.getRetirementKey(), CODEC,
+                        new Retirement(Optional.of(newKey), retired.descriptor, retired.floorOffset,
+                            retired.hostIds)))))
+        .orElseGet(() -> store.putObject(newKey, List.of(new byte[1]))));
+  }
+
+  /** Completes empty if the instance is not retired, or if its retirement is damaged. */
+  private static CompletableFuture<Optional<Retirement>> readIntact(ObjectStore store, ArchiveKeys keys) {
+    return ArchiveException.recoverDamage(SealedObjects.readValue(store, keys.getRetirementKey(), CODEC));
   }
 
   /** Returns whether a log that was restored from {@code source} has stored a manifest. Blocks. */
@@ -140,7 +165,7 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
 
   /**
    * Returns the retirement of {@code source} if nothing but the log with {@code ownPointKey} can need its objects: it
-   * has no other restore, and no manifest, which would show that it still runs.
+   * has no other restore, and no manifest, which would show that it still runs. A damaged one permits no deletion.
    */
   static CompletableFuture<Optional<Retirement>> findExclusive(ObjectStore store, ArchiveKeys source,
       String ownPointKey, long timeMillis) {
@@ -150,7 +175,7 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
             : CompletableFuture.completedFuture(List.<ArchiveKeys.Name>of()))
         .thenCompose(
             pins -> pins.size() == 1 && ownPointKey.equals(source.getRestoreDirectory() + pins.getFirst().text())
-                ? ArchiveException.recoverMissing(SealedObjects.readValue(store, source.getRetirementKey(), CODEC))
+                ? readIntact(store, source)
                 : CompletableFuture.completedFuture(Optional.empty()));
   }
 }

@@ -50,6 +50,13 @@ public final class ArchiveException extends RuntimeException {
         : CompletableFuture.failedFuture(error));
   }
 
+  /** Turns the failure for a missing or damaged object into an empty result. */
+  public static <T> CompletableFuture<Optional<T>> recoverDamage(CompletableFuture<T> read) {
+    return recoverMissing(read).exceptionallyCompose(error -> hasKind(error, Kind.DAMAGED)
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : CompletableFuture.failedFuture(error));
+  }
+
   /** Returns whether a future failed for the reason {@code expectedKind}. */
   public static boolean hasKind(Throwable error, Kind expectedKind) {
     return unwrapCause(error) instanceof ArchiveException failure && failure.kind == expectedKind;

@@ -35,7 +35,8 @@ import java.util.function.LongPredicate;
 import java.util.random.RandomGenerator;
 
 /** A replica's view of its log's archive. Used on the replica's event loop. */
-public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, RandomGenerator random) {
+public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, RandomGenerator random,
+    UploadFailures uploadFailures) {
   /** Returns whether a read of {@code offset} needs the archive. */
   public boolean isArchiveOnly(long offset) {
     return findState().isPresent() && offset < replica.getState().getLocalFloor().offset();

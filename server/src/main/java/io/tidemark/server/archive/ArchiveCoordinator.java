@@ -66,6 +66,7 @@ final class ArchiveCoordinator {
   private final SiteAccessUploader siteAccess;
   private final StoreProbe storeProbe;
   private final InstanceClaim claim;
+  private final FloorSnapshots floorSnapshots;
   private final Predicate<String> isBlobVerified;
   private final Deque<UploadDispatcher.Task> entryTasks = new ArrayDeque<>();
   private final Map<String, UploadDispatcher.Task> blobTasks = new TreeMap<>();
@@ -113,6 +114,7 @@ final class ArchiveCoordinator {
     siteAccess = new SiteAccessUploader(archive);
     storeProbe = new StoreProbe(archive, leader, this::isCurrent);
     claim = new InstanceClaim(archive, this::isCurrent, this::proposeCommit, this::onInstanceClaimed, this::failCommit);
+    floorSnapshots = new FloorSnapshots(archive);
     dueIndex = replica.getVisibleTail().getIndex();
     // The previous leader may have waited for most of an interval.
     intervalStartNanos = replica.getNanoTime() - getIntervalNanos();
@@ -176,6 +178,7 @@ final class ArchiveCoordinator {
       markDue(replica.getVisibleTail().getIndex());
     }
     refreshGrants();
+    floorSnapshots.refreshSelection();
     planEntryTasks();
     entryTasks.forEach(dispatcher::continueTask);
     if (!entryTasks.isEmpty() && continueBlobTasks() && canCommit) {
@@ -283,7 +286,7 @@ final class ArchiveCoordinator {
     while (entryTasks.size() < MAX_ENTRY_TASK_COUNT) {
       int segmentIndex = segments.findSegmentAfterIndex(plannedIndex);
       boolean isComplete = segmentIndex + 1 < segments.getStarts().size();
-      if (!isComplete
+      if (!isComplete && floorSnapshots.getRequiredIndex() <= plannedIndex
           && (dueIndex <= plannedIndex || replica.getNanoTime() - intervalStartNanos < getIntervalNanos())) {
         return;
       }
@@ -336,8 +339,10 @@ final class ArchiveCoordinator {
   }
 
   private List<SnapshotInfo> listPlannedSnapshots() {
+    List<Long> archivedIds = archive.findState().orElseThrow().snapshotIds();
     return replica.getState().getSnapshots().listSnapshots().stream()
-        .filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED && snapshot.snapshotId() <= plannedIndex)
+        .filter(snapshot -> snapshot.form() == SnapshotInfo.Form.STORED && (snapshot.snapshotId() <= plannedIndex
+            || floorSnapshots.isSelected(snapshot) || archivedIds.contains(snapshot.snapshotId())))
         .toList();
   }
 
@@ -348,6 +353,11 @@ final class ArchiveCoordinator {
       return;
     }
     List<ArchiveRef> objects = finished.stream().flatMap(task -> task.objects.orElseThrow().stream()).toList();
+    // A longer backlog is committed in steps, because only a commit lets the disks free space.
+    long requiredIndex = floorSnapshots.getRequiredIndex();
+    if (objects.getLast().range().lastIndex() < requiredIndex && requiredIndex <= plannedIndex) {
+      return;
+    }
     ArchiveKeys keys = archive.getKeys();
     var index = IndexExtension.appendObjects(state.roots(), objects, keys, term, archive.random().nextLong());
     List<Long> snapshotIds = listPlannedSnapshots().stream().map(SnapshotInfo::snapshotId)
@@ -425,6 +435,7 @@ final class ArchiveCoordinator {
 
   private void recordFailure(String problem) {
     long nowNanos = replica.getNanoTime();
+    archive.uploadFailures().recordFailure(nowNanos);
     firstFailureNanos = OptionalLong.of(firstFailureNanos.orElse(nowNanos));
     if (nowNanos - firstFailureNanos.getAsLong() < PROBLEM_DELAY_NANOS || !isCurrent()) {
       return;

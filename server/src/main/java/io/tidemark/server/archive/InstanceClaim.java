@@ -235,7 +235,7 @@ final class InstanceClaim {
   private void inspectOtherInstances(boolean storesPin) {
     String pinKey = getState().pinKey();
     runOnTree(tree -> (storesPin ? tree.store().putObject(pinKey, List.of(new byte[1]))
-        .thenCompose(_ -> Retirement.restorePins(tree.store(), getSource(pinKey), pinKey))
+        .thenCompose(_ -> Retirement.restorePins(tree, getSource(pinKey), pinKey))
         : CompletableFuture.completedFuture(null)).thenCompose(_ -> Manifest.readOthers(tree.store(), keys)),
         others -> recordReplaced(others, storesPin ? () -> reconcileFloor(others) : onClaimed), onFailure);
   }
@@ -259,7 +259,7 @@ final class InstanceClaim {
   private void reconcileFloor(List<Manifest> others) {
     ArchiveKeys source = getSource(getState().pinKey());
     runOnTree(tree -> Retirement.isRetired(tree.store(), source),
-        isRetired -> runOnTree(tree -> Retirement.listReleasedSources(tree.store(), source),
+        isRetired -> runOnTree(tree -> Retirement.listReleasedSources(tree, source),
             sources -> findDeletedRecords(others, sources, isRetired), onFailure),
         onFailure);
   }

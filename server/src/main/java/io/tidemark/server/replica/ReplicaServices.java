@@ -5,6 +5,7 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.server.archive.ArchiveAccess;
 import io.tidemark.server.archive.ArchiveService;
+import io.tidemark.server.archive.UploadFailures;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.leadership.LeadershipService;
 import io.tidemark.server.loop.EventLoopContext;
@@ -50,7 +51,7 @@ final class ReplicaServices {
         loop.eventLoop(), guardedExecutor, setup.environment().network().getAllocator(), loop.client(), catchUpBudget);
     repair = new RepairService(context, owner::restart);
     space = new SpaceService(context, owner.getSpaceAccount());
-    var archive = new ArchiveAccess(new ReplicaAccess(context), node.archives(), loop.random());
+    var archive = new ArchiveAccess(new ReplicaAccess(context), node.archives(), loop.random(), new UploadFailures());
     var retention = new RetentionService(context, space, archive);
     all = List.of(space, new ArchiveService(archive, retention::isBlobVerified), retention, repair,
         new GapService(context, owner::discardFiles),

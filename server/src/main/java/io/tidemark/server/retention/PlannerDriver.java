@@ -15,6 +15,7 @@ import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.model.SnapshotInfo;
+import io.tidemark.server.archive.UploadFailures;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaAccess;
@@ -43,6 +44,7 @@ final class PlannerDriver {
 
   private final ReplicaAccess replica;
   private final UploadCoordinator uploads;
+  private final UploadFailures archiveFailures;
   private final PartitionCuts partitionCuts;
   private final BudgetRequests budgetRequests = new BudgetRequests();
   private final TrimDelay trimDelay = new TrimDelay();
@@ -55,8 +57,9 @@ final class PlannerDriver {
   /** When the log reached the eviction threshold, with the budget that it had; and its end when last seen there. */
   private record Pressure(long startNanos, long budgetBytes, long endOffset) {}
 
-  PlannerDriver(ReplicaAccess replica, UploadCoordinator uploads) {
+  PlannerDriver(ReplicaAccess replica, UploadCoordinator uploads, UploadFailures archiveFailures) {
     this.uploads = uploads;
+    this.archiveFailures = archiveFailures;
     this.replica = replica;
     partitionCuts = new PartitionCuts(replica);
   }
@@ -250,8 +253,18 @@ final class PlannerDriver {
   }
 
   private boolean isPrematureRefusal(LeaderCommand command, RetentionPlanner planner) {
-    return command instanceof LeaderCommand.StartRefusal && planner.isFullAndCanGrow() && pressure != null
+    return command instanceof LeaderCommand.StartRefusal && pressure != null
+        && (planner.isFullAndCanGrow() || awaitsUploadRetry(pressure.startNanos()))
         && replica.getNanoTime() - pressure.startNanos() < REFUSAL_TIMEOUT_NANOS;
+  }
+
+  /**
+   * The archive's store may have returned during an upload's backoff, which is shorter than the budget timeout. Only a
+   * failure after that timeout shows that it has not.
+   */
+  private boolean awaitsUploadRetry(long pressureStartNanos) {
+    return archiveFailures.isLastFailureBetween(pressureStartNanos - BUDGET_TIMEOUT_NANOS,
+        pressureStartNanos + BUDGET_TIMEOUT_NANOS);
   }
 
   /** A rejected batch is reported only when it is retried, so pressure ends only with progress or a new budget. */

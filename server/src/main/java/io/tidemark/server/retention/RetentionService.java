@@ -64,7 +64,7 @@ public final class RetentionService implements ReplicaService {
     verifier = new BlobVerifier(replica);
     receiver = new SnapshotReceiver(replica, verifier);
     uploads = new UploadCoordinator(replica, receiver, pacer);
-    planner = new PlannerDriver(replica, uploads);
+    planner = new PlannerDriver(replica, uploads, archive.uploadFailures());
     reconciler = new BlobReconciler(replica, verifier, receiver, space, archive);
     scrubber = new BlobScrubber(replica, reconciler);
     blobReads = new BlobReads(replica, verifier, reconciler, pacer);

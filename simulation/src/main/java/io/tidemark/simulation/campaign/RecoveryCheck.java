@@ -4,7 +4,9 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.retention.ArchiveState;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
@@ -21,6 +23,7 @@ import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
+import io.tidemark.simulation.fault.ReleaseUpgrade;
 import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.invariant.InvariantViolation;
 import io.tidemark.simulation.invariant.RarePath;
@@ -223,9 +226,27 @@ final class RecoveryCheck {
       }
       awaitSuccess("changing the policy of a full log", client.commitCommand(log,
           new PolicyCommand.UpdateSettings(Map.of("snapshot-policy", "position", "snapshot-kinds", ""))));
+      finishUpgradeIfArchiveWaits();
       awaitSuccess("an append after the floor was released", appendRecord());
     }
     cluster.awaitConvergence(log.logId());
+  }
+
+  /** The faults end a rolling upgrade too, but an archive that must leave its instance needs format 4 on all nodes. */
+  private void finishUpgradeIfArchiveWaits() {
+    if (!getArchiveProblem().contains("once every node is upgraded")) {
+      return;
+    }
+    for (SimulatedNode node : cluster.getNodes()) {
+      ReleaseUpgrade.upgradeNode(node, FormatVersion.V3);
+      node.start();
+      cluster.awaitConvergence(log.logId());
+    }
+    cluster.runUntil("an upload after the upgrade", () -> getArchiveProblem().isEmpty(), TIMEOUT);
+  }
+
+  private String getArchiveProblem() {
+    return committed.getRetention().archive().map(ArchiveState::problem).orElse("");
   }
 
   private CompletableFuture<Long> appendRecord() {

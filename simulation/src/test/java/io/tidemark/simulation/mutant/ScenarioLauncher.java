@@ -24,7 +24,7 @@ final class ScenarioLauncher {
           "io.tidemark.simulation.cluster.PartitionPolicyTest", "io.tidemark.simulation.cluster.ArchiveRestoreTest",
           "io.tidemark.simulation.cluster.ArchiveHistoryTest", "io.tidemark.simulation.cluster.MissingRecordsTest",
           "io.tidemark.simulation.cluster.RestoredFloorTest", "io.tidemark.simulation.cluster.LostDisksArchiveTest",
-          "io.tidemark.simulation.cluster.ArchiveStoreFaultsTest",
+          "io.tidemark.simulation.cluster.ArchiveStoreFaultsTest", "io.tidemark.simulation.cluster.LateArchiveTest",
           "io.tidemark.simulation.cluster.ArchiveUploadTest");
 
   private ScenarioLauncher() {}
