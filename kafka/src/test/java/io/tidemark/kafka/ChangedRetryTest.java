@@ -389,6 +389,30 @@ class ChangedRetryTest {
     assertThat(sendAsSarama(log, 10, "next")).isEqualTo(Errors.NONE);
   }
 
+  @Test
+  void storesTheRecordsThatARetryOfSaramaAddsToACutBatch() {
+    String log = cluster.createLog(0);
+    assertThat(sendAsSarama(log, 0, "a")).isEqualTo(Errors.NONE);
+    assertThat(sendAsSarama(log, 1, "b", "c")).isEqualTo(Errors.NONE);
+    cluster.trimLog(log, 3);
+
+    assertThat(sendAsSarama(log, 1, "b", "other", "d")).isEqualTo(Errors.INVALID_RECORD);
+    assertThat(sendAsSarama(log, 1, "b", "c", "d")).isEqualTo(Errors.DUPLICATE_SEQUENCE_NUMBER);
+    assertThat(sendAsSarama(log, 4, "e")).isEqualTo(Errors.NONE);
+    assertThat(cluster.getEndOffset(log)).isEqualTo(5);
+  }
+
+  /** A known issue: only a hash of the whole batch outlasts the cut, and Sarama's sequences prove nothing. */
+  @Test
+  void expectedToFailAcceptsARetryOfSaramaThatDividesACutBatch() {
+    String log = cluster.createLog(0);
+    assertThat(sendAsSarama(log, 0, "a", "b")).isEqualTo(Errors.NONE);
+    cluster.trimLog(log, 2);
+
+    assertThat(sendAsSarama(log, 0, "a")).isEqualTo(Errors.INVALID_RECORD);
+    assertThat(sendAsSarama(log, 1, "b", "c")).isEqualTo(Errors.INVALID_RECORD);
+  }
+
   private String createTopic(String name) {
     cluster.getAdmin().createPartitionedLog(name, 3, Map.of("max-bytes", "16MiB"));
     repeatUntil(() -> listLedPartitions(name), indexes -> indexes.size() == 3);

@@ -14,6 +14,8 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.record.ProducerBatch;
 import io.tidemark.protocol.record.ProducerHeader;
+import io.tidemark.protocol.record.RecordBatches;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -58,26 +60,52 @@ record RegroupedRetries(Caller caller) {
           }
           var stored = new StoredRecords(caller, location.logId());
           return stored.readBatches(producer.baseOffsets(), overlapCount)
-              .thenComposeAsync(response -> response instanceof Failure ? CompletableFuture.completedFuture(response)
-                  : submitSuffix(location, batch, stored.getDigests(), overlapCount, refusal), caller.getChannel());
+              .thenComposeAsync(response -> {
+                if (response instanceof Failure failure) {
+                  return failure.code() == ErrorCode.BELOW_FLOOR
+                      && startsWithBatch(batch, overlapCount, producer.lastContentHash())
+                          ? submitSuffix(location, batch, overlapCount)
+                          : CompletableFuture.completedFuture(response);
+                }
+                return matchesOverlap(batch, stored.getDigests(), overlapCount)
+                    ? submitSuffix(location, batch, overlapCount)
+                    : CompletableFuture.completedFuture(refusal);
+              }, caller.getChannel());
         });
   }
 
-  private CompletableFuture<Response> submitSuffix(Response.LogLocation location, ByteBuf batch,
-      List<StoredRecords.Digest> stored, int overlapCount, Response refusal) {
+  private static boolean matchesOverlap(ByteBuf batch, List<StoredRecords.Digest> stored, int overlapCount) {
     int startIndex = stored.size() - overlapCount;
     if (startIndex < 0) {
-      return CompletableFuture.completedFuture(refusal);
+      return false;
     }
     List<StoredRecords.Digest> sent = StoredRecords.computeDigests(batch);
     int commonCount = Math.min(overlapCount, sent.size());
-    if (!sent.subList(0, commonCount).equals(stored.subList(startIndex, startIndex + commonCount))) {
-      return CompletableFuture.completedFuture(refusal);
+    return sent.subList(0, commonCount).equals(stored.subList(startIndex, startIndex + commonCount));
+  }
+
+  /** Returns whether the first {@code prefixCount} records have {@code contentHash}, which outlasts a cut. */
+  private static boolean startsWithBatch(ByteBuf batch, int prefixCount, long contentHash) {
+    int recordCount = ProduceHandler.readHeader(batch).recordCount();
+    if (prefixCount > recordCount) {
+      return false;
     }
-    if (commonCount == sent.size()) {
+    BitSet removedIndexes = new BitSet();
+    removedIndexes.set(prefixCount, recordCount);
+    ByteBuf prefix = Unpooled.buffer();
+    try {
+      return ProducerBatch.parseBatch(RecordBatches.copyBatchWithout(batch, removedIndexes, prefix))
+          .contentHash() == contentHash;
+    } finally {
+      prefix.release();
+    }
+  }
+
+  private CompletableFuture<Response> submitSuffix(Response.LogLocation location, ByteBuf batch, int overlapCount) {
+    if (overlapCount >= ProduceHandler.readHeader(batch).recordCount()) {
       return CompletableFuture.completedFuture(STORED);
     }
-    ByteBuf suffix = ProducerBatch.copySuffix(batch, commonCount, Unpooled.buffer());
+    ByteBuf suffix = ProducerBatch.copySuffix(batch, overlapCount, Unpooled.buffer());
     // Another attempt may have stored further records meanwhile, which the client's next retry finds.
     return caller.getChannel().submitRequest(new LogRequest.Produce(location.logId()), suffix)
         .thenApply(response -> mayBeOverlap(response) ? Failure.of(ErrorCode.OVERLOADED, ((Failure) response).message())
