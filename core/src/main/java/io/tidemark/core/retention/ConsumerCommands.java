@@ -222,8 +222,10 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     boolean keepsReaders = command.isShared() && command.offset() >= previousOffset
         && !consumer.getOwnership().epochUse().awaitsReader();
+    boolean isFirst = keepsReaders && data.formatVersion >= FormatVersion.V4 && consumer.ownership().isEmpty()
+        && consumer.kafkaMetadata().isPresent();
     ConsumerRecord reopened = takeOver(moved, Ownership.Holder.INSTANCE,
-        new EpochUse(false, command.isShared(), keepsReaders ? consumer.epoch() : 0));
+        new EpochUse(false, command.isShared(), keepsReaders ? consumer.epoch() : 0, isFirst));
     // The sender keeps its position, which may be in a discarded history unless it has passed the kept records.
     Response result = storeConsumer(keepPossibleRestore(reopened, consumer.getOwnership().restoredEndOffset()
         .filter(endOffset -> command.offset() <= Math.max(endOffset, previousOffset))));

@@ -59,7 +59,9 @@ public final class ObservedEpochs {
     // A commit on another partition registers the group at the offset that this connection was told.
     boolean isAtRegistration = log.partitionCount() > 1 && start.kafkaMetadata().isPresent()
         && start.consumer().filter(consumer -> consumer.checkpointOffset() == start.firstOffset()).isPresent();
-    return findEpoch(log, groupId).stream().filter(epoch -> epoch >= 0 || !isAtRegistration)
+    // So does the reader's first commit on another connection, which aiokafka leaves for this one with the coordinator.
+    return findEpoch(log, groupId).stream()
+        .filter(epoch -> epoch >= 0 || !isAtRegistration && !start.epochUse().isFirst())
         .anyMatch(epoch -> epoch != ConsumerLease.getEpoch(start) && epoch != start.epochUse().previousEpoch());
   }
 
