@@ -41,6 +41,8 @@ final class ConsumerLease {
   private long observedOffset = -1;
   /** For members, the offset of their last commit; for a non-member, the checkpoint that it has found; or -1. */
   private long knownOffset = -1;
+  /** The last checkpoint that the log has confirmed to this lease, or -1. */
+  private long confirmedOffset = -1;
   private boolean hasRewound;
   /** False once the consumer was found to have no pending rewind or restore. Another one would end this lease. */
   private boolean mayBeSuspended = true;
@@ -159,7 +161,7 @@ final class ConsumerLease {
     return enqueue(() -> storeOffset(caller, offset, metadata));
   }
 
-  /** Like {@link #commitOffset}, but refuses an offset that may precede a rewind or a restore. */
+  /** Like {@link #commitOffset}, but refuses an offset that may precede a rewind, a restore or the checkpoint. */
   CompletableFuture<Response> commitForMember(Caller caller, Member member, long offset, String metadata) {
     hasRewound |= offset < knownOffset;
     knownOffset = offset;
@@ -171,7 +173,12 @@ final class ConsumerLease {
       CompletableFuture<Response> checked = (member.joinsInBackground() || member.mayRetryOldCommit) && mayBeSuspended
           ? Futures.chainResponse(opened, Response.class, _ -> checkSuspension(caller, member, offset))
           : opened;
-      return Futures.chainResponse(checked, Response.class, _ -> storeOffset(caller, offset, metadata))
+      return Futures.chainResponse(checked, Response.class, _ -> mayUndoCheckpoint(member, offset)
+          ? CompletableFuture.completedFuture(Failure.of(ErrorCode.INVALID_ARGUMENT, "offset " + offset
+              + " is below checkpoint " + confirmedOffset + " of consumer '" + name + "' of log '" + location.name()
+              + "', and the member may have read it before it was replaced; to move back, first commit "
+              + confirmedOffset))
+          : storeOffset(caller, offset, metadata))
           .whenComplete((response, _) -> {
             if (response instanceof Failure failure && location.partitionCount() > 1
                 && OUTAGE_CODES.contains(failure.code())) {
@@ -181,6 +188,11 @@ final class ConsumerLease {
             }
           });
     });
+  }
+
+  private boolean mayUndoCheckpoint(Member member, long offset) {
+    return offset < confirmedOffset && !member.replayEvidence.isLastCommit(location.logId(), confirmedOffset)
+        && member.mayCommitOldRecord(location.name(), eventLoop.getNanoTime());
   }
 
   /** Returns whether {@link #commitForMember} has refused an offset that may precede a rewind. */
@@ -284,6 +296,7 @@ final class ConsumerLease {
           && consumer.state() == ConsumerInfo.State.REGISTERED && canReopen(caller)) {
         epoch = consumer.epoch();
         observedOffset = consumer.checkpointOffset();
+        confirmedOffset = observedOffset;
         return Response.DONE;
       }
       return response;
@@ -348,6 +361,9 @@ final class ConsumerLease {
       if (response instanceof ConsumerResponse.ConsumerResult(ConsumerInfo consumer)) {
         epoch = consumer.epoch();
         observedOffset = -1;
+        confirmedOffset = consumer.checkpointOffset();
+      } else if (command instanceof ConsumerCommand.Checkpoint checkpoint && !(response instanceof Failure)) {
+        confirmedOffset = checkpoint.offset();
       }
       mayHaveNewEpoch = !(command instanceof ConsumerCommand.Checkpoint) && response instanceof Failure failure
           && failure.code() == ErrorCode.OUTCOME_UNKNOWN;

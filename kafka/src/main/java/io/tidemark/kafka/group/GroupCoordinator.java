@@ -102,12 +102,12 @@ public final class GroupCoordinator {
     var subscriber = new Group.Subscriber(caller, request.topics());
     return callGroup(subscriber, request.groupId(), request.memberId(), onError, group -> {
       if (!Group.isAssignedId(request.memberId())) {
-        predecessors.recordJoin(caller, header, request);
+        predecessors.recordJoin(caller, request);
       } else if (!group.hasMember(request.memberId())) {
         commitRetries.recordUnpromptedJoin(caller);
         KafkaError refusal = refuseFormerMember(group, caller, request.toMemberKey(), ApiKey.JOIN_GROUP);
         if (!request.claimsPartitions()) {
-          predecessors.recordJoin(caller, header, request);
+          predecessors.recordJoin(caller, request);
         }
         return CompletableFuture.completedFuture(onError.apply(refusal));
       }

@@ -18,9 +18,11 @@ import org.jspecify.annotations.Nullable;
  */
 record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeoutMillis, String memberId,
     @Nullable String instanceId, String clientId, String protocolType, Map<String, byte[]> protocols,
-    List<String> topics, boolean claimsPartitions, int version) {
+    List<String> topics, boolean claimsPartitions, int version, int correlationId) {
 
   static final String CONSUMER_PROTOCOL = "consumer";
+  /** librdkafka numbers its requests to all coordinators in one sequence, and a former member has sent more. */
+  private static final int MAX_FIRST_JOIN_CORRELATION_ID = 5;
 
   static JoinRequest parse(Request request) {
     String groupId = GroupIds.toConsumerName(request.readString());
@@ -41,7 +43,8 @@ record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeou
       claimsPartitions = subscriptionVersion >= 1 && hasOwnedPartitions(subscription);
     }
     return new JoinRequest(groupId, sessionTimeoutMillis, rebalanceTimeoutMillis, memberId, instanceId,
-        request.getClientId(), protocolType, protocols, topics, claimsPartitions, request.getVersion());
+        request.getClientId(), protocolType, protocols, topics, claimsPartitions, request.getVersion(),
+        request.getCorrelationId());
   }
 
   /** Some clients number the versions of their own assignors, and send none of the later fields. */
@@ -52,6 +55,11 @@ record JoinRequest(String groupId, int sessionTimeoutMillis, int rebalanceTimeou
     } catch (MalformedDataException _) {
       return false;
     }
+  }
+
+  /** Returns whether a client of librdkafka is known to be new. */
+  boolean isFirstJoin() {
+    return correlationId <= MAX_FIRST_JOIN_CORRELATION_ID;
   }
 
   MemberKey toMemberKey() {

@@ -1,11 +1,16 @@
 package io.tidemark.kafka.group;
 
+import io.netty.buffer.Unpooled;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.ClientSoftware;
+import io.tidemark.kafka.wire.FieldReader;
 import io.tidemark.kafka.wire.KafkaError;
+import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Tokens;
 import io.tidemark.server.catalog.KafkaMember;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +46,8 @@ final class Member {
   long lastContactNanos;
   /** Whether the application may commit records that it got before this membership; see {@link LostMembers}. */
   boolean mayHoldOldRecords;
+  /** Whether, beyond that, the client is known not to be a new one. */
+  boolean isFormerMember;
   final ReplayEvidence replayEvidence = new ReplayEvidence();
   /** Whether kafkajs may repeat a commit from before this membership; see {@link CommitRetries}. */
   boolean mayRetryOldCommit;
@@ -103,6 +110,27 @@ final class Member {
   boolean hasOutlastedPollInterval(long nowNanos) {
     return caller.getSoftware().mayBeLibrdkafka()
         && TimeUnit.NANOSECONDS.toMillis(nowNanos - joinNanos) - POLL_CHECK_DELAY_MILLIS > getMaxPollIntervalMillis();
+  }
+
+  /** Returns whether a commit below another client's checkpoint may be that of an old record, instead of a seek. */
+  boolean mayCommitOldRecord(String logName, long nowNanos) {
+    return joinsInBackground() && (isFormerMember && !hasOutlastedPollInterval(nowNanos) || lacksPartition(logName));
+  }
+
+  /** Returns false if the assignment is not one of the consumer protocol. */
+  private boolean lacksPartition(String logName) {
+    if (assignment.length == 0) {
+      return true;
+    }
+    FieldReader reader = new FieldReader(Unpooled.wrappedBuffer(assignment));
+    try {
+      reader.readShort(); // Version.
+      return reader.readArray(() -> Map.entry(reader.readString(), reader.readArray(reader::readInt))).stream()
+          .noneMatch(topic -> topic.getKey().equals(Partitions.getLogName(logName))
+              && topic.getValue().contains(Partitions.findIndex(logName).orElse(0)));
+    } catch (MalformedDataException _) {
+      return false;
+    }
   }
 
   boolean isJoining() {

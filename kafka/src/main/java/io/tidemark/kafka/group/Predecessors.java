@@ -4,7 +4,6 @@ import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.wire.ApiKey;
 import io.tidemark.kafka.wire.ClientSoftware;
 import io.tidemark.kafka.wire.KafkaError;
-import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.catalog.KafkaMember;
 import io.tidemark.server.security.NodeSecurity;
@@ -27,8 +26,6 @@ final class Predecessors {
   private static final int MAX_SILENCE_MILLIS = 1_800_000;
   /** A client that ends sends a last commit, and after its refusal closes the connection without leaving the group. */
   private static final int MAX_SHUTDOWN_MILLIS = 10_000;
-  /** librdkafka numbers its requests to all coordinators in one sequence, and a former member has sent more. */
-  private static final int MAX_FIRST_JOIN_CORRELATION_ID = 5;
 
   private static final class Predecessor {
     final long startNanos;
@@ -133,14 +130,14 @@ final class Predecessors {
    * Records that a client joins without partitions, which it does between two batches. On a new connection it is
    * taken for one of the clients with its hash, and last for one that may process records.
    */
-  void recordJoin(Caller caller, Request header, JoinRequest request) {
+  void recordJoin(Caller caller, JoinRequest request) {
     Map<String, Predecessor> group = getPredecessors(request.groupId());
     if (group.isEmpty()) {
       return;
     }
     long clientHash = caller.computeClientHash(request.clientId());
     String instanceHash = Member.hashInstanceId(request.instanceId());
-    boolean mayBeNotified = mayHaveLostMemberId(caller, header);
+    boolean mayBeNotified = mayHaveLostMemberId(caller, request);
     group.values().stream().filter(found -> caller.equals(found.caller)).findAny()
         .or(() -> group.values().stream()
             .filter(found -> found.member.state() == KafkaMember.State.JOINING
@@ -180,9 +177,9 @@ final class Predecessors {
   }
 
   /** Returns false if a join without a member id is known to be that of a new client. */
-  private static boolean mayHaveLostMemberId(Caller caller, Request header) {
+  private static boolean mayHaveLostMemberId(Caller caller, JoinRequest request) {
     return switch (caller.getSoftware()) {
-      case RECENT_LIBRDKAFKA, OTHER -> header.getCorrelationId() > MAX_FIRST_JOIN_CORRELATION_ID;
+      case RECENT_LIBRDKAFKA, OTHER -> !request.isFirstJoin();
       case JAVA, UNNAMED -> true;
     };
   }

@@ -42,6 +42,11 @@ final class ReplayEvidence {
     refusedLogIds.remove(logId);
   }
 
+  /** Returns whether {@code offset} is the client's last commit in the log, as this member or as the previous one. */
+  boolean isLastCommit(long logId, long offset) {
+    return committedOffsets.getOrDefault(logId, formerOffsets.getOrDefault(logId, -1L)) == offset;
+  }
+
   /** Returns whether the last commit in some log was refused for lack of evidence. */
   boolean hasRefusedCommit() {
     return !refusedLogIds.isEmpty();

@@ -26,6 +26,6 @@ class WithheldPartitionsTest {
     byte[] subscription = Utils.toArray(ConsumerProtocol.serializeSubscription(
         new ConsumerPartitionAssignor.Subscription(List.of("orders"), ByteBuffer.allocate(userDataBytes))));
     return new JoinRequest("billing", 6000, 6000, "", null, "client", JoinRequest.CONSUMER_PROTOCOL,
-        Map.of("stream", subscription), List.of("orders"), false, 5);
+        Map.of("stream", subscription), List.of("orders"), false, 5, 1);
   }
 }
