@@ -68,6 +68,52 @@ class RewoundMemberTest {
         .containsExactly(Errors.POLICY_VIOLATION, Errors.NONE, Errors.NONE);
   }
 
+  /** The rebalance restarts the fetch at checkpoint 2, so the application reads offset 5 again before the rewind. */
+  @Test
+  void takesNoOffsetThatARebalanceRepeatsAsEvidence() {
+    joinAs("librdkafka");
+    assertThat(commit(2)).isEqualTo(Errors.NONE);
+    rebalance();
+    assertThat(commit(8)).isEqualTo(Errors.NONE);
+    rewindAndRejoin();
+
+    assertThat(List.of(commit(6), commit(1), commit(6)))
+        .containsExactly(Errors.POLICY_VIOLATION, Errors.NONE, Errors.NONE);
+  }
+
+  @Test
+  void takesALowerOffsetAsEvidenceOnceTheMemberHasRepeatedTheRecordsOfARebalance() {
+    joinAs("librdkafka");
+    rebalance();
+    assertThat(List.of(commit(8), commit(6), commit(9))).containsOnly(Errors.NONE);
+    rewindAndRejoin();
+
+    assertThat(commit(7)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void takesALowerOffsetAsEvidenceOnceTheMemberHasPassedTheEndAfterARebalance() {
+    joinAs("librdkafka");
+    rebalance();
+    // A heartbeat queries the log's end, and the first commit waits for that query.
+    assertThat(List.of(sendHeartbeat(client, group, member), commit(8), commit(9))).containsOnly(Errors.NONE);
+    cluster.appendRecords(log, 1);
+    assertThat(commit(11)).isEqualTo(Errors.NONE);
+    rewindAndRejoin();
+
+    assertThat(commit(7)).isEqualTo(Errors.NONE);
+  }
+
+  /** The application has sought offset 0 and read offset 5 before the rewind. Its requests equal those of a replay. */
+  @Test
+  void expectedToFailRefusesAnOffsetThatASeekHasRepeatedBeforeTheRewind() {
+    joinAs("librdkafka");
+    assertThat(commit(8)).isEqualTo(Errors.NONE);
+    rewindAndRejoin();
+
+    assertThat(commit(6)).as("the bug no longer shows").isEqualTo(Errors.NONE);
+  }
+
   @Test
   void takesNoLowerOffsetAsEvidenceAfterASecondRewind() {
     joinAs("librdkafka");
@@ -251,6 +297,12 @@ class RewoundMemberTest {
   private void joinWith(JoinGroupRequestData join) {
     member = client.call(join);
     client.call(Requests.createSync(group, member));
+  }
+
+  private void rebalance() {
+    int generation = member.generationId();
+    joinWith(Requests.createJoin(group, member.memberId(), log));
+    assertThat(member.generationId()).isGreaterThan(generation);
   }
 
   private void reconnect() throws IOException {

@@ -43,6 +43,9 @@ final class ConsumerLease {
   private long knownOffset = -1;
   /** The last checkpoint that the log has confirmed to this lease, or -1. */
   private long confirmedOffset = -1;
+  /** The log's end in the answer to the query that was sent at {@link #endQueryNanos}, or -1. */
+  private long endOffset = -1;
+  private long endQueryNanos;
   private boolean hasRewound;
   /** False once the consumer was found to have no pending rewind or restore. Another one would end this lease. */
   private boolean mayBeSuspended = true;
@@ -166,6 +169,9 @@ final class ConsumerLease {
     hasRewound |= offset < knownOffset;
     knownOffset = offset;
     member.replayEvidence.recordAttempt(location.logId(), offset);
+    if (endOffset >= 0) {
+      member.replayEvidence.minimumPositions.recordEndOffset(location.logId(), endOffset, endQueryNanos);
+    }
     long startNanos = eventLoop.getNanoTime();
     return enqueue(() -> {
       CompletableFuture<Response> opened =
@@ -344,7 +350,14 @@ final class ConsumerLease {
   }
 
   private CompletableFuture<Response> findStart(Caller caller) {
-    return caller.queryLog(location, new Query.FindStart(name)).thenApplyAsync(this::recordAvailability, eventLoop);
+    long queryNanos = eventLoop.getNanoTime();
+    return caller.queryLog(location, new Query.FindStart(name)).thenApplyAsync(response -> {
+      if (response instanceof ConsumerResponse.StartPoint start && start.consumer().isPresent()) {
+        endOffset = start.consumer().get().checkpointOffset() + start.consumer().get().lagRecords();
+        endQueryNanos = queryNanos;
+      }
+      return recordAvailability(response);
+    }, eventLoop);
   }
 
   private Response recordAvailability(Response response) {

@@ -339,7 +339,7 @@ final class Group {
         .orElseThrow();
     List<Member.Description> descriptions = describeMembers();
     for (Member member : members.values()) {
-      member.recordGeneration();
+      member.recordGeneration(phaseStartNanos);
       member.assignment = Member.NO_BYTES;
       member.lastContactNanos = phaseStartNanos;
       member.completeJoin(new Member.Joined(KafkaError.NONE, generation, protocol, leader.id, member.id,

@@ -75,7 +75,10 @@ final class Member {
   }
 
   /** Records that the client is about to learn its member id. */
-  void recordGeneration() {
+  void recordGeneration(long nowNanos) {
+    if (mayHoldOldRecords || stored.state() == KafkaMember.State.ACTIVE) {
+      replayEvidence.minimumPositions.recordRebalance(nowNanos);
+    }
     stored = createStored(id, request, caller, KafkaMember.State.ACTIVE);
   }
 

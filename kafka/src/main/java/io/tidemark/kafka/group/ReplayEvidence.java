@@ -10,9 +10,11 @@ import java.util.Set;
  * show nothing, since they run in the background too. All keys are log ids. Used on the coordinator's loop.
  */
 final class ReplayEvidence {
+  final MinimumPositions minimumPositions = new MinimumPositions();
   private final Map<Long, Long> committedOffsets = new HashMap<>();
   /** Those of the previous member on the same connection. */
   private final Map<Long, Long> formerOffsets = new HashMap<>();
+  private final Map<Long, Long> formerMinimumPositions = new HashMap<>();
   /** The ends of the logs at some time after the join. No earlier record lies beyond. */
   private final Map<Long, Long> endOffsets = new HashMap<>();
   private final Set<Long> replayedLogIds = new HashSet<>();
@@ -24,20 +26,22 @@ final class ReplayEvidence {
 
   void inheritFrom(ReplayEvidence predecessor) {
     formerOffsets.putAll(predecessor.committedOffsets);
+    formerMinimumPositions.putAll(predecessor.minimumPositions.getPositions());
     outlastedSuspensionIds.putAll(predecessor.outlastedSuspensionIds);
     if (predecessor.hasPolled) {
       outlastedSuspensionIds.putAll(predecessor.refusedSuspensionIds);
     }
   }
 
-  /** An offset below the former one shows that the application has started over. */
+  /** An offset below the former minimum position shows that the application has started over. */
   void recordAttempt(long logId, long offset) {
-    if (offset < formerOffsets.getOrDefault(logId, 0L)) {
+    if (offset < formerMinimumPositions.getOrDefault(logId, 0L)) {
       replayedLogIds.add(logId);
     }
   }
 
   void recordCommit(long logId, long offset) {
+    minimumPositions.recordCommit(logId, offset, committedOffsets.getOrDefault(logId, -1L));
     committedOffsets.put(logId, offset);
     refusedLogIds.remove(logId);
   }
