@@ -2,14 +2,12 @@ package io.tidemark.server.metadata;
 
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
-import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.server.catalog.CatalogRecord;
 import io.tidemark.server.security.AccessRecord;
 import io.tidemark.server.security.AccessStore;
 import java.time.Duration;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -83,9 +81,7 @@ final class RestoredRightsCheck {
   }
 
   private CompletableFuture<?> appendSuspension() {
-    long restoreId = store.findUnrecordedRestore().orElseThrow();
-    var record = new AccessRecord(restoreId, client.getOptions().getActor(), client.getEventLoop().getTimeMillis(),
-        new AccessChange.SuspendRights(restoreId), 0, Optional.empty())
+    AccessRecord record = store.createSuspension(client.getOptions().getActor(), client.getEventLoop().getTimeMillis())
         .adaptToFormat(metadataLog.getCatalog().getFormatVersion());
     return metadataLog.appendRecord(new CatalogRecord.AccessChanged(record), TIMEOUT);
   }

@@ -68,22 +68,22 @@ final class AccessAdministration {
     var record =
         new AccessRecord(request.token(), identity.getActor(), getTimeMillis.getAsLong(), request.change(), firstIndex,
             sender);
-    Optional<Long> restoreId =
+    Optional<Long> suspensionToken =
         policy.findUnconfirmedRestore().filter(_ -> request.change() instanceof AccessChange.ConfirmRights);
     // The record may have expired on its way into the log. It may also have been applied, and forgotten since.
     return metadata.appendAccessRecord(record.adaptToFormat(metadata.getClusterFormat()))
-        .thenCompose(_ -> appendReceipt(restoreId, record))
+        .thenCompose(_ -> appendReceipt(suspensionToken, record))
         .thenApply(_ -> policy.findCachedResponse(request.token(), firstIndex)
             .orElseGet(() -> sender.isEmpty() ? Response.DONE : describeRevocation(identity, request)));
   }
 
   /** Its failure is ignored: the confirmation has taken effect, and the receipt only saves another one. */
-  private CompletableFuture<?> appendReceipt(Optional<Long> restoreId, AccessRecord confirmation) {
-    return restoreId.isEmpty() || policy.isSuspended()
+  private CompletableFuture<?> appendReceipt(Optional<Long> suspensionToken, AccessRecord confirmation) {
+    return suspensionToken.isEmpty() || policy.isSuspended()
         ? CompletableFuture.completedFuture(null)
         : metadata.appendAccessRecord(
-            AccessRecord.createReceipt(restoreId.get(), confirmation.actor(), confirmation.timeMillis()))
-            .handle((_, _) -> restoreId);
+            AccessRecord.createReceipt(suspensionToken.get(), confirmation.actor(), confirmation.timeMillis()))
+            .handle((_, _) -> suspensionToken);
   }
 
   /** Answers a request whose record followed the revocation of its sender's rights. */

@@ -33,7 +33,8 @@ final class AccessPolicy {
   /** The whole policy. Its encoding is a disk format. */
   record Image(long nextOffset, List<Grant> grants, List<StoredToken> tokens, List<Long> recentRequests,
       CommandDeduplicationTable.Image stampedRequests, List<Quota> quotas, long changeMillis, boolean suspended,
-      List<Long> restoreIds, Optional<UpgradeGrants> upgradeGrants, Optional<RevocationHistory.Image> revocations) {}
+      List<Long> suspensionTokens, Optional<UpgradeGrants> upgradeGrants,
+      Optional<RevocationHistory.Image> revocations) {}
 
   /** The grants that allowed every snapshot kind until the first record of format 4, at {@code timeMillis}. */
   record UpgradeGrants(long timeMillis, List<Grant> grants) {}
@@ -57,13 +58,21 @@ final class AccessPolicy {
   private long changeMillis;
   private int grantCount;
   private volatile boolean suspended;
-  /** The restores for which the rights have been suspended, oldest first. */
-  private volatile List<Long> restoreIds = List.of();
+  /** Those of the restores for which the rights have been suspended, oldest first. */
+  private volatile List<Long> suspensionTokens = List.of();
   private volatile Optional<UpgradeGrants> upgradeGrants = Optional.empty();
 
-  /** Replaces the policy. A right that both have never lapses. */
+  /**
+   * Replaces the policy. A right that both have never lapses. The image of an older release shows a suspension only by
+   * its {@link SuspensionTokens}.
+   */
   synchronized void restoreImage(Image image) {
-    suspended |= image.suspended();
+    List<Long> recoveredTokens = image.suspensionTokens().isEmpty()
+        ? image.recentRequests().stream().filter(SuspensionTokens::isTagged).toList()
+        : List.of();
+    boolean isSuspended = image.suspended() || !recoveredTokens.isEmpty()
+        && !recoveredTokens.contains(SuspensionTokens.getReceiptToken(recoveredTokens.getLast()));
+    suspended |= isSuspended;
     nextOffset = image.nextOffset();
     changeMillis = image.changeMillis();
     Set<Grant> keptGrants = Set.copyOf(image.grants());
@@ -76,8 +85,10 @@ final class AccessPolicy {
     quotas.values().retainAll(Set.copyOf(image.quotas()));
     recentRequests.addAll(image.recentRequests());
     stampedRequests.restoreImage(image.stampedRequests());
-    suspended = image.suspended();
-    restoreIds = image.restoreIds();
+    suspended = isSuspended;
+    suspensionTokens = limitTokens(
+        Stream.concat(image.suspensionTokens().stream(),
+            recoveredTokens.stream().map(SuspensionTokens::clearReceiptBit)));
     upgradeGrants = image.upgradeGrants();
     revocations.restoreImage(image.revocations().orElse(new RevocationHistory.Image(nextOffset, List.of())));
   }
@@ -90,7 +101,7 @@ final class AccessPolicy {
   synchronized Image createImage() {
     return new Image(nextOffset, grants.values().stream().flatMap(Set::stream).toList(), List.copyOf(tokens.values()),
         List.copyOf(recentRequests), stampedRequests.createImage(), List.copyOf(quotas.values()), changeMillis,
-        suspended, restoreIds, upgradeGrants, Optional.of(revocations.createImage()));
+        suspended, suspensionTokens, upgradeGrants, Optional.of(revocations.createImage()));
   }
 
   synchronized Revocations listRevocations() {
@@ -153,17 +164,21 @@ final class AccessPolicy {
     return true;
   }
 
+  synchronized boolean hasRights() {
+    return grantCount + tokens.size() > 0;
+  }
+
   boolean isSuspended() {
     return suspended;
   }
 
-  /** Returns the id of the last restore, if the rights are suspended. */
+  /** Returns the suspension token of the last restore, if the rights are suspended. */
   synchronized Optional<Long> findUnconfirmedRestore() {
-    return suspended && !restoreIds.isEmpty() ? Optional.of(restoreIds.getLast()) : Optional.empty();
+    return suspended && !suspensionTokens.isEmpty() ? Optional.of(suspensionTokens.getLast()) : Optional.empty();
   }
 
   boolean hasRecordedRestore(long restoreId) {
-    return restoreIds.contains(restoreId);
+    return suspensionTokens.contains(SuspensionTokens.getSuspensionToken(restoreId));
   }
 
   /** Returns whether the user could publish every kind at that time, which no snapshot before format 4 records. */
@@ -255,9 +270,14 @@ final class AccessPolicy {
   }
 
   private void suspendRights(long restoreId) {
-    suspended |= grantCount + tokens.size() > 0 && !recentRequests.contains(AccessRecord.getReceiptToken(restoreId));
-    restoreIds = Stream.concat(restoreIds.stream(), Stream.of(restoreId))
-        .skip(restoreIds.size() < REMEMBERED_RESTORE_COUNT ? 0 : 1).toList();
+    long token = SuspensionTokens.getSuspensionToken(restoreId);
+    suspended |= hasRights() && !recentRequests.contains(SuspensionTokens.getReceiptToken(token));
+    suspensionTokens = limitTokens(Stream.concat(suspensionTokens.stream(), Stream.of(token)));
+  }
+
+  private static List<Long> limitTokens(Stream<Long> oldestFirst) {
+    List<Long> all = oldestFirst.distinct().toList();
+    return all.stream().skip(Math.max(0, all.size() - REMEMBERED_RESTORE_COUNT)).toList();
   }
 
   private void addGrant(Grant grant) {

@@ -23,16 +23,17 @@ public record AccessRecord(long token, String actor, long timeMillis, AccessChan
     this(token, actor, timeMillis, change, firstIndex, sender, Optional.empty());
   }
 
-  /**
-   * Returns a record without effect whose token says that the rights after a restore were confirmed. Older releases
-   * keep recent tokens, so a node that is upgraded later does not suspend the rights again.
-   */
-  static AccessRecord createReceipt(long restoreId, String actor, long timeMillis) {
-    return new AccessRecord(getReceiptToken(restoreId), actor, timeMillis, NO_CHANGE, 0, Optional.empty());
+  /** Returns the record that suspends the rights after a restore. Its token says whether there are any. */
+  static AccessRecord createSuspension(long restoreId, boolean hasRights, String actor, long timeMillis) {
+    long token = SuspensionTokens.getSuspensionToken(restoreId);
+    return new AccessRecord(hasRights ? token : SuspensionTokens.getReceiptToken(token), actor, timeMillis,
+        new AccessChange.SuspendRights(restoreId), 0, Optional.empty());
   }
 
-  static long getReceiptToken(long restoreId) {
-    return ~restoreId;
+  /** Returns a record without effect whose token says that a suspension was confirmed. */
+  static AccessRecord createReceipt(long suspensionToken, String actor, long timeMillis) {
+    return new AccessRecord(SuspensionTokens.getReceiptToken(suspensionToken), actor, timeMillis, NO_CHANGE, 0,
+        Optional.empty());
   }
 
   /** Returns whether the record changes no right in this release. */

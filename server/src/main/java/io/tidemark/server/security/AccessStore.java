@@ -125,6 +125,11 @@ public final class AccessStore {
     return id == 0 || policy.hasRecordedRestore(id) ? OptionalLong.empty() : OptionalLong.of(id);
   }
 
+  /** Returns the record that {@link #findUnrecordedRestore} asks for. */
+  public AccessRecord createSuspension(String actor, long timeMillis) {
+    return AccessRecord.createSuspension(restoreId, policy.hasRights(), actor, timeMillis);
+  }
+
   /** Returns the grants and tokens for a snapshot of the metadata log. */
   public synchronized byte[] encodePolicy() {
     return Codec.of(AccessPolicy.Image.class).encode(Objects.requireNonNullElse(replayed, policy).createImage());

@@ -7,10 +7,15 @@ import io.tidemark.protocol.message.AccessChange;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.Right;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class AccessPolicyTest {
+  private static final Grant GRANT = new Grant("service", Right.READ, "orders");
+
   private final AccessPolicy policy = new AccessPolicy();
   private long nextOffset;
 
@@ -34,7 +39,7 @@ class AccessPolicyTest {
   @Test
   void suspendsNoRightsAfterTheReceiptOfThatRestore() {
     applyChange(new AccessChange.AddGrant(new Grant("service", Right.READ, "orders")), Optional.empty());
-    policy.applyRecord(++nextOffset, AccessRecord.createReceipt(7, "admin", 0), FormatVersion.V3);
+    policy.applyRecord(++nextOffset, createReceipt(7), FormatVersion.V3);
 
     applyChange(new AccessChange.SuspendRights(7), Optional.empty());
 
@@ -54,6 +59,73 @@ class AccessPolicyTest {
 
     assertThat(restarted.listRevocations().fromOffset()).isEqualTo(2);
     assertThat(restarted.listRevocations().tokenIds()).hasSize(RevocationHistory.MAX_ENTRY_COUNT).startsWith("token-1");
+  }
+
+  @Test
+  void recoversUnconfirmedSuspensionFromImageOfOlderRelease() {
+    applyChange(new AccessChange.AddGrant(GRANT), Optional.empty());
+    applyAsOlderRelease(AccessRecord.createSuspension(7, true, "node", 0));
+    applyAsOlderRelease(createReceipt(7));
+    assertThat(upgradePolicy().isSuspended()).isFalse();
+    assertThat(upgradePolicy().hasRecordedRestore(7)).isTrue();
+
+    applyAsOlderRelease(AccessRecord.createSuspension(8, true, "node", 0));
+
+    AccessPolicy upgraded = upgradePolicy();
+    assertThat(upgraded.isSuspended()).isTrue();
+    assertThat(upgraded.findUnconfirmedRestore()).contains(SuspensionTokens.getSuspensionToken(8));
+    upgraded.applyRecord(++nextOffset,
+        new AccessRecord(nextOffset, "", 0, new AccessChange.ConfirmRights(), 0, Optional.empty()), FormatVersion.V4);
+    policy.restoreImage(upgraded.createImage());
+    assertThat(policy.isSuspended()).isFalse();
+  }
+
+  @Test
+  void recoversNoSuspensionOfRestoreWithoutRights() {
+    applyAsOlderRelease(AccessRecord.createSuspension(7, false, "node", 0));
+    applyChange(new AccessChange.AddGrant(GRANT), Optional.empty());
+
+    assertThat(upgradePolicy().isSuspended()).isFalse();
+    assertThat(upgradePolicy().hasRecordedRestore(7)).isTrue();
+  }
+
+  /** A known issue: an older release keeps the tokens of only 1,024 changes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void expectedToFailRecoversRestoreAfter1024ChangesUnderOlderRelease(boolean isConfirmed) {
+    applyAsOlderRelease(AccessRecord.createSuspension(7, true, "node", 0));
+    if (isConfirmed) {
+      applyAsOlderRelease(createReceipt(7));
+    }
+    for (int index = 0; index < 1023; index++) {
+      applyChange(new AccessChange.AddGrant(GRANT), Optional.empty());
+    }
+    assertThat(upgradePolicy().hasRecordedRestore(7)).isTrue();
+
+    applyChange(new AccessChange.AddGrant(GRANT), Optional.empty());
+
+    // This assertion fails once the bug is fixed.
+    assertThat(upgradePolicy().hasRecordedRestore(7)).isFalse();
+  }
+
+  private static AccessRecord createReceipt(long restoreId) {
+    return AccessRecord.createReceipt(SuspensionTokens.getSuspensionToken(restoreId), "admin", 0);
+  }
+
+  /** Release 0.3.0 skips the record's last field. */
+  private void applyAsOlderRelease(AccessRecord record) {
+    policy.applyRecord(++nextOffset, new AccessRecord(record.token(), record.actor(), record.timeMillis(),
+        record.adaptToFormat(FormatVersion.V3).change(), 0, Optional.empty()), FormatVersion.V3);
+  }
+
+  /** Returns the policy of a node that starts from the fields that release 0.3.0 stores. */
+  private AccessPolicy upgradePolicy() {
+    AccessPolicy.Image image = policy.createImage();
+    var upgraded = new AccessPolicy();
+    upgraded.restoreImage(new AccessPolicy.Image(image.nextOffset(), image.grants(), image.tokens(),
+        image.recentRequests(), image.stampedRequests(), image.quotas(), 0, false, List.of(), Optional.empty(),
+        Optional.empty()));
+    return upgraded;
   }
 
   private void applyChange(AccessChange change, Optional<AccessRecord.Sender> sender) {
