@@ -140,9 +140,14 @@ final class RetentionData {
     return new RetentionData(descriptor, CODEC.decode(bytes));
   }
 
+  List<SnapshotInfo> listArchivedSnapshots() {
+    return archive.map(ArchiveState::archivedSnapshots).orElse(List.of());
+  }
+
   Supplier<byte[]> captureState() {
     Image image = new Image(floorOffset, budget.settings(), budget.totalBytes(), fencingToken, canGrow, deleted,
-        originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(), decisions.toImage(),
+        originTimeMillis, refusal, List.copyOf(consumers.values()), snapshots.toImage(listArchivedSnapshots()),
+        decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
         new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore,
         declarations.createImage(), kafkaReads.createImage(), formerLogIds, List.copyOf(endMarks),

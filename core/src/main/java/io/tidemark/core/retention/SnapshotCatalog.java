@@ -51,8 +51,9 @@ public final class SnapshotCatalog {
     unrestrictedIds = new HashSet<>(image.unrestrictedIds());
   }
 
-  Image toImage() {
-    return new Image(List.copyOf(snapshots), List.copyOf(uploads), listUnrestrictedIds());
+  /** Keeps the marks of {@code archivedSnapshots} too, since a restore can return to those. */
+  Image toImage(List<SnapshotInfo> archivedSnapshots) {
+    return new Image(List.copyOf(snapshots), List.copyOf(uploads), listUnrestrictedIds(archivedSnapshots));
   }
 
   /** Returns the retained snapshots in the order of their offsets. */
@@ -62,7 +63,12 @@ public final class SnapshotCatalog {
 
   /** Returns the ids of the snapshots whose publisher could publish any kind, and thus did not become its owner. */
   public List<Long> listUnrestrictedIds() {
-    return snapshots.stream().map(SnapshotInfo::snapshotId).filter(unrestrictedIds::contains).toList();
+    return listUnrestrictedIds(List.of());
+  }
+
+  private List<Long> listUnrestrictedIds(List<SnapshotInfo> archivedSnapshots) {
+    return Stream.concat(snapshots.stream(), archivedSnapshots.stream()).map(SnapshotInfo::snapshotId)
+        .filter(unrestrictedIds::contains).distinct().toList();
   }
 
   public List<Upload> listUploads() {
@@ -157,8 +163,8 @@ public final class SnapshotCatalog {
     snapshots.sort(ORDER);
   }
 
-  void markUnrestricted(long snapshotId) {
-    unrestrictedIds.retainAll(new HashSet<>(listUnrestrictedIds()));
+  void markUnrestricted(long snapshotId, List<SnapshotInfo> archivedSnapshots) {
+    unrestrictedIds.retainAll(new HashSet<>(listUnrestrictedIds(archivedSnapshots)));
     unrestrictedIds.add(snapshotId);
   }
 

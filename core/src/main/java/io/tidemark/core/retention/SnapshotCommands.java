@@ -177,7 +177,7 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
   private Response publishSnapshot(SnapshotInfo snapshot, boolean isUnrestricted) {
     data.snapshots.addSnapshot(snapshot);
     if (isUnrestricted) {
-      data.snapshots.markUnrestricted(snapshot.snapshotId());
+      data.snapshots.markUnrestricted(snapshot.snapshotId(), data.listArchivedSnapshots());
     }
     data.removeObsoleteSnapshots();
     return new SnapshotResponse.SnapshotPublished(snapshot);
