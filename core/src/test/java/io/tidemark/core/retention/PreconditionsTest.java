@@ -151,6 +151,23 @@ class PreconditionsTest {
     assertFenced(applyCommand(new ConsumerCommand.EvictConsumer("audit", "late"), Optional.of(precondition)));
   }
 
+  /** A known issue: a leader of release 0.2.0 skips the precondition, and appends the command in format 2. */
+  @ParameterizedTest
+  @ValueSource(ints = {FormatVersion.V2, FormatVersion.V3})
+  void expectedToFailRefusesOutdatedCommandsThatALeaderOfRelease020Appends(int formatVersion) {
+    startLog(formatVersion);
+    var precondition = new Precondition(0, getReadEpoch(), Optional.of(image.settingsEpoch()), false);
+    applyCommand(new ConsumerCommand.RewindConsumer("audit", 0));
+    applyCommand(new PolicyCommand.UpdateSettings(Map.of("max-record-bytes", "2KiB")));
+
+    for (Command command : List.of(new PolicyCommand.UpdateSettings(Map.of("max-record-bytes", "1KiB")),
+        new ConsumerCommand.EvictConsumer("audit", "late"), new ConsumerCommand.UnregisterConsumer("audit"))) {
+      // Once the bug is fixed, format 2 refuses them too.
+      assertThat(applyCommand(command, Optional.of(precondition)) instanceof Failure).as(command.toString())
+          .isEqualTo(formatVersion == FormatVersion.V3);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {FormatVersion.V2, FormatVersion.V3})
   void leaderRefusesPreconditionThatTheFormatCannotCheck(int formatVersion) {
