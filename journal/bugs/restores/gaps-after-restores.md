@@ -25,8 +25,8 @@ instead: this suspension, and the [tags of epoch ids](unverifiable-tokens.md). T
 | It suspended the confirmed rights alone, and then ignored a revocation for good | No grant or revocation depends on a suspension. A confirmation is followed by a record whose token names the restore, which 0.3.0 keeps |
 | As the leader it raised the format without the suspension of Kafka reads | A replica of a restored log asks its peers for it, and a leader does so before the raise (`SuspensionRecovery`) |
 
-**Still open.** A node enforces neither suspension while it runs 0.3.0, and tells `log resume-kafka` that there is none. The raise loses the
-suspension if no peer that has it answers within 2 s. After 1,024 further changes of rights under 0.3.0, the upgraded node needs another `access confirm`.
+**Still open.** A node enforces neither suspension while it runs 0.3.0, and tells `log resume-kafka` that there is none. Later fixes, and what they leave, are
+[those of the rights](../upgrades/late-upgrade-misses-suspension.md) and [those of the raise](../upgrades/raise-changes-suspension.md).
 
 **Cost.** One byte per term. A resumption before format 4 has no decision record.
 

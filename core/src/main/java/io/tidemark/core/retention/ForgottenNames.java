@@ -36,7 +36,7 @@ public final class ForgottenNames {
   /** Returns the command that adds these names to those of a log that awaits them. */
   public LeaderCommand createRecallCommand() {
     return new LeaderCommand.RaiseFormat(FormatVersion.V4, Optional.empty(), Optional.empty(), 0,
-        Optional.of(listWords()));
+        Optional.of(listWords()), List.of());
   }
 
   public void addName(String name) {

@@ -15,6 +15,7 @@ import java.util.TreeSet;
 public final class KafkaReads {
   /** An older release's restore suspends nothing if the upgrade follows after this time. */
   private static final long MAX_UPGRADE_DELAY_MILLIS = Duration.ofMinutes(10).toMillis();
+  private static final int MAX_CARRIED_NAME_COUNT = 1024;
 
   record Image(KafkaReadSuspension suspension, List<String> resumedNames, Optional<Long> expiryMillis) {}
 
@@ -68,6 +69,15 @@ public final class KafkaReads {
     suspension = newSuspension;
     resumedNames.clear();
     expiryMillis = Optional.empty();
+  }
+
+  /** Returns the names for the entry that raises the format. The consumers beyond its limit are suspended again. */
+  List<String> listResumedNames() {
+    return resumedNames.stream().limit(MAX_CARRIED_NAME_COUNT).toList();
+  }
+
+  void addResumedNames(List<String> names) {
+    resumedNames.addAll(names);
   }
 
   void resumeConsumer(String name, Set<String> existingNames) {

@@ -78,15 +78,16 @@ public sealed interface LeaderCommand {
    *        0.4.0 cannot decode. It then raises nothing, so they ignore it
    * @param forgottenNameWords the bits of {@link ForgottenNames}, with which the leader repeats the command for a log
    *        that awaits them
+   * @param resumedNames the consumers to which {@code kafkaReadSuspension} no longer applies
    */
   @WireTag(8)
   record RaiseFormat(int formatVersion, Optional<PossibleRestore> restore,
       Optional<KafkaReadSuspension> kafkaReadSuspension, long resumedSuspensionId,
-      Optional<List<Long>> forgottenNameWords) implements LeaderCommand {
+      Optional<List<Long>> forgottenNameWords, List<String> resumedNames) implements LeaderCommand {
     /** Has no names. */
     public RaiseFormat(int formatVersion, Optional<PossibleRestore> restore,
         Optional<KafkaReadSuspension> kafkaReadSuspension, long resumedSuspensionId) {
-      this(formatVersion, restore, kafkaReadSuspension, resumedSuspensionId, Optional.empty());
+      this(formatVersion, restore, kafkaReadSuspension, resumedSuspensionId, Optional.empty(), List.of());
     }
 
     /** Names no restore. */

@@ -179,6 +179,7 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
     }
     if (data.formatVersion < FormatVersion.V4 && command.formatVersion() >= FormatVersion.V4) {
       data.kafkaReads.replaceSuspension(command.kafkaReadSuspension());
+      data.kafkaReads.addResumedNames(command.resumedNames());
     }
     data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;

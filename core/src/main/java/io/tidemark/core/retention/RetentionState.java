@@ -182,7 +182,8 @@ public final class RetentionState {
 
   /** Returns the command that raises the log's format to {@code formatVersion}. */
   public LeaderCommand createFormatCommand(int formatVersion) {
-    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore, data.kafkaReads.findSuspension(""), 0);
+    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore, data.kafkaReads.findSuspension(""), 0,
+        Optional.empty(), data.kafkaReads.listResumedNames());
   }
 
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */

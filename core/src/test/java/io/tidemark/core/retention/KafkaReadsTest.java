@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.KafkaReadSuspension;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,6 +72,18 @@ class KafkaReadsTest {
     assertThat(log.state.captureState().get()).isEqualTo(stateOfOlderRelease);
     raiseFormat(FormatVersion.V4);
     assertThat(findSuspension(log.state)).isEmpty();
+  }
+
+  @Test
+  void keepsResumedConsumerAcrossTheRaiseToFormat4() {
+    raiseFormat(FormatVersion.V3);
+    applyRestore(10, 1);
+    KafkaReads.of(log.state).resumeConsumer("indexer", Set.of("indexer", "mailer"));
+
+    raiseFormat(FormatVersion.V4);
+
+    assertThat(KafkaReads.of(log.state).findSuspension("indexer")).isEmpty();
+    assertThat(KafkaReads.of(log.state).findSuspension("mailer")).isPresent();
   }
 
   @Test

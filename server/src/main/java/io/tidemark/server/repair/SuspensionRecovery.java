@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.ReplicaContext;
@@ -18,15 +19,17 @@ import io.tidemark.server.service.ReplicaService;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * Takes over the peers' suspension of Kafka reads, which a state checkpoint of an older release lacks. Acts only in a
- * restored log before format 4, whose leader raises the format only after it has asked.
+ * restored log before format 4, whose leader raises the format only after a majority has answered.
  */
 public final class SuspensionRecovery implements ReplicaService {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final long QUORUM_RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();
 
   private final ReplicaContext context;
   private final Replica replica;
@@ -62,8 +65,9 @@ public final class SuspensionRecovery implements ReplicaService {
       querying = true;
       answersOutdated = false;
       var request = new LogRequest.Inspect(context.descriptor().logId(), new Query.FindStart(""));
-      ConcurrentCalls.callEach(context.listPeers(), peer -> context.client().callNode(peer, request, TIMEOUT))
-          .thenAcceptAsync(this::applyAnswers, context.guardedExecutor());
+      List<NodeInfo> peers = context.listPeers();
+      ConcurrentCalls.callEach(peers, peer -> context.client().callNode(peer, request, TIMEOUT))
+          .thenAcceptAsync(answers -> applyAnswers(peers, answers), context.guardedExecutor());
     }
   }
 
@@ -75,7 +79,7 @@ public final class SuspensionRecovery implements ReplicaService {
   @Override
   public void close() {}
 
-  private void applyAnswers(List<Response> answers) {
+  private void applyAnswers(List<NodeInfo> peers, List<Response> answers) {
     querying = false;
     if (answersOutdated) {
       return;
@@ -86,9 +90,13 @@ public final class SuspensionRecovery implements ReplicaService {
               : Stream.empty())
           .findFirst());
     }
-    queried = true;
-    allAnswered = answers.stream().allMatch(ConsumerResponse.StartPoint.class::isInstance);
-    nextQueryNanos = context.eventLoop().getNanoTime() + RETRY_DELAY_NANOS;
+    List<Integer> answeredIds = IntStream.range(0, peers.size())
+        .filter(index -> answers.get(index) instanceof ConsumerResponse.StartPoint)
+        .mapToObj(index -> peers.get(index).nodeId()).toList();
+    queried |= replica.getRaft().getMembership()
+        .isQuorum(nodeId -> nodeId == context.config().nodeId() || answeredIds.contains(nodeId));
+    allAnswered = queried && answeredIds.size() == peers.size();
+    nextQueryNanos = context.eventLoop().getNanoTime() + (queried ? RETRY_DELAY_NANOS : QUORUM_RETRY_DELAY_NANOS);
   }
 
   private boolean mayLackSuspension() {

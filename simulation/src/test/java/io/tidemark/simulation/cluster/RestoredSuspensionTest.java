@@ -14,12 +14,15 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster of an older format is restored, and upgraded afterwards. */
 class RestoredSuspensionTest extends RestoreScenario {
-  @Test
-  void leaderWhoseCheckpointLacksTheSuspensionRaisesTheFormatWithThatOfItsPeers() {
+  /** With {@code queriesTimeOut}, no peer answers the first query. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void leaderWhoseCheckpointLacksTheSuspensionRaisesTheFormatWithThatOfItsPeers(boolean queriesTimeOut) {
     cluster = new LargeCluster(5, 3, Map.of());
     cluster.getNodes().forEach(SimulatedNode::kill);
     for (SimulatedNode node : cluster.getNodes()) {
@@ -53,8 +56,19 @@ class RestoredSuspensionTest extends RestoreScenario {
     peers.forEach(SimulatedNode::pause);
     var _ = cluster.client.sendRequest(cluster.getNode(leaderId),
         new LogRequest.Control(log.logId(), 1, "test", new SessionCommand.OpenSession(""), 1), TIMEOUT);
-    cluster.runFor(Duration.ofMillis(50));
+    cluster.runFor(Duration.ofMillis(queriesTimeOut ? 2100 : 50));
     peers.forEach(SimulatedNode::resume);
+    if (queriesTimeOut) {
+      // The leader has stepped down. It leads again, and gets a command before its next regular query.
+      cluster.runFor(Duration.ofMillis(800));
+      cluster.getNodes().forEach(node -> {
+        var _ = cluster.client.sendRequest(node, new ReplicaRequest.TransferLeadership(log.logId(), leaderId), TIMEOUT);
+      });
+      cluster.runFor(Duration.ofMillis(300));
+      assertThat(cluster.getNode(leaderId).findStatus(log.logId()).orElseThrow().leaderId()).isEqualTo(leaderId);
+      var _ = cluster.client.sendRequest(cluster.getNode(leaderId),
+          new LogRequest.Control(log.logId(), 2, "test", new SessionCommand.OpenSession(""), 1), TIMEOUT);
+    }
     cluster.runFor(Duration.ofSeconds(1));
 
     assertThat(cluster.getNodes().stream().map(node -> getState(node, log))).allSatisfy(state -> {
