@@ -116,7 +116,7 @@ public final class NodeCommands {
   }
 
   @Command(name = "drain", description = "Hand over a node's leaderships and keep new replicas off it, until it is "
-      + "undrained. It keeps its replicas.")
+      + "undrained. It keeps its replicas, and takes one of a new log only if no other node can.")
   static final class Drain extends NodeCommand {
     @Mixin
     private NoWaitOption noWait;

@@ -105,6 +105,10 @@ final class OperatorRequests {
       if (!entry.listHosts().contains(nodeId) && (!node.getNode().up() || node.getNode().isVacating())) {
         throw new IllegalArgumentException("node " + nodeId + " is down or leaving; see 'tidemark node list'");
       }
+      if (!entry.listHosts().contains(nodeId) && node.getNode().role() == PlacedNode.Role.DRAINED) {
+        throw new IllegalArgumentException(
+            "node " + nodeId + " is drained; choose another node, or run 'tidemark node undrain " + nodeId + "'");
+      }
       if (!entry.listHosts().contains(nodeId) && !node.hasCapacityForMove(log)) {
         throw TidemarkException.of(ErrorCode.DISK_FULL, "node " + nodeId + " has no room for the "
             + Units.formatSize(log.requiredBytes()) + " that log '" + entry.getName() + "' needs; choose another node");

@@ -223,11 +223,15 @@ final class RequestGuard implements ConnectionListener {
         .filter(logId -> metadata.findReplicaName(logId).filter(this::isVisible).isPresent()).toList()), responder);
   }
 
-  /** The totals describe the nodes, which every user may list. The reason for a blockage may name any log. */
+  /**
+   * The totals describe the nodes, which every user may list, so a hidden move counts as pending. The reason for a
+   * blockage may name any log.
+   */
   private void listVisibleMoves(NodeRequest.ListMoves request, Responder responder) {
     metadata.submitRequest(request, (response, _) -> responder.respond(response instanceof Response.MoveList list
         ? new Response.MoveList(list.moves().stream().filter(move -> isVisible(move.logName())).toList(),
-            list.pendingCount(), list.remainingBytes(), list.remainingMillis(),
+            list.pendingCount() + list.moves().stream().filter(move -> !isVisible(move.logName())).count(),
+            list.remainingBytes(), list.remainingMillis(),
             list.blockedBy().isEmpty() || isVisible(Grant.WILDCARD)
                 ? list.blockedBy()
                 : "a reason that is shown to users with a right on every log")

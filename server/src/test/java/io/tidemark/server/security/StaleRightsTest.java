@@ -317,8 +317,25 @@ class StaleRightsTest implements MetadataPort, Connection {
     readCommittedRecords(BARRIER_TIMEOUT);
 
     assertThat(sendRequest(Identity.ofUser("viewer"), new NodeRequest.ListMoves())).isInstanceOfSatisfying(
-        Response.MoveList.class,
-        list -> assertThat(list.moves()).extracting(MoveInfo::logName).containsExactly("orders"));
+        Response.MoveList.class, list -> {
+          assertThat(list.moves()).extracting(MoveInfo::logName).containsExactly("orders");
+          assertThat(list.pendingCount()).isOne();
+        });
+  }
+
+  /** A known issue: the limit is checked before a record is appended, and not when it is applied. */
+  @Test
+  void expectedToFailKeepsTheLimitOfGrantsThatAreAddedConcurrently() throws IOException {
+    AccessStore.deleteStoredCopy(new RealFileSystem(false), directory);
+    restartNode();
+    for (int index = committedRecords.size(); index < 99_999; index++) {
+      commitChange(new AccessChange.AddGrant(new Grant("user-" + index, Right.READ, "orders")));
+    }
+    readCommittedRecords(BARRIER_TIMEOUT);
+    beforeAppend = () -> commitChange(new AccessChange.AddGrant(new Grant("first", Right.READ, "orders")));
+    var second = new AccessChange.AddGrant(new Grant("second", Right.READ, "orders"));
+    sendRequest(Identity.ofUser("operator"), new AccessRequest.ChangeAccess(99, second, 100_000));
+    assertThat(store.getPolicy().getEntryCount()).isEqualTo(100_001);
   }
 
   @Test

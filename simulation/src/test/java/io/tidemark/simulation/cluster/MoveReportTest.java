@@ -1,10 +1,12 @@
 package io.tidemark.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.NodeState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +26,24 @@ class MoveReportTest extends ControllerScenario {
         new LogRequest.CallController(METADATA_LOG_ID, new NodeRequest.ListMoves()), TIMEOUT));
 
     assertThat(response).isNotInstanceOf(Response.MoveList.class);
+  }
+
+  @Test
+  void refusesAMoveToADrainedNodeButKeepsItsReplicas() {
+    startCluster(7, Map.of());
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 7);
+    Response.LogLocation log = cluster.createLog("orders", Map.of());
+    moveLog(log, List.of(1, 2, 3, 4, 5));
+    callAnyNode(new NodeRequest.SetNodeState(5, NodeState.DRAINED, "operator"));
+    callAnyNode(new NodeRequest.SetNodeState(6, NodeState.DRAINED, "operator"));
+
+    assertThatThrownBy(() -> moveLog(log, List.of(1, 2, 4, 5, 6))).hasMessageContaining("node 6 is drained");
+    assertThatThrownBy(
+        () -> callAnyNode(new NodeRequest.ChangeReplicas(log.logId(), List.of(), List.of(6), List.of(), "operator")))
+        .hasMessageContaining("node 6 is drained");
+
+    moveLog(log, List.of(2, 3, 4, 5, 7));
+    assertThat(getVoters(log)).containsExactly(2, 3, 4, 5, 7);
   }
 
   /** {@code node moves --wait} ends at the first list without work, also while the records of moves are written. */
