@@ -3,12 +3,17 @@ package io.tidemark.archive;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 
 /**
  * An operator's statement that an instance will never run again. The only log that was restored from it then deletes
@@ -110,9 +115,53 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
 
   /** Returns whether a log that is not deleted began with all records of {@code source}. Blocks. */
   public static boolean hasCompleteSuccessor(ArchiveReader reader, Manifest source) {
-    return reader.listManifests(source.keys().logName(), (_, _) -> {}).stream()
-        .anyMatch(other -> !other.deleted()
-            && (reader.isRestoredFromEnd(other, source) || reader.isForkedFromEnd(other, source)));
+    return findCompletenessByClusterId(reader, source).containsValue(true);
+  }
+
+  /**
+   * Throws {@link IllegalArgumentException} if the complete successor of one of {@code sources} may be only a drill's:
+   * each cluster that has restored some of them must have restored all. A cluster that lacks the last records of one is
+   * known to be a drill, and does not count. A source that its own cluster has continued needs no other. Blocks.
+   */
+  public static void requireCommonSuccessor(ArchiveReader reader, List<Manifest> sources) {
+    Map<ArchiveKeys, Map<String, Boolean>> successorsBySource = new LinkedHashMap<>();
+    Map<String, Boolean> completenessByClusterId = new TreeMap<>();
+    for (Manifest source : sources) {
+      Map<String, Boolean> successors = findCompletenessByClusterId(reader, source);
+      if (!successors.getOrDefault(source.keys().getClusterId(), false)) {
+        successorsBySource.put(source.keys(), successors);
+        successors.forEach((id, isComplete) -> completenessByClusterId.merge(id, isComplete, Boolean::logicalAnd));
+      }
+    }
+    String remedy = ", so nothing was retired; restore the remaining logs, retire the drills first, or pass --instance "
+        + "with each instance to retire";
+    if (!successorsBySource.isEmpty() && !completenessByClusterId.containsValue(true)) {
+      throw new IllegalArgumentException("no one cluster has restored all of these logs up to their ends" + remedy);
+    }
+    completenessByClusterId.values().removeIf(isComplete -> !isComplete);
+    completenessByClusterId.keySet().forEach(clusterId -> successorsBySource.forEach((source, successors) -> {
+      if (!successors.containsKey(clusterId)) {
+        throw new IllegalArgumentException("cluster " + Names.quote(clusterId) + " has restored other logs, but "
+            + "instance " + source.instance() + " of log " + Names.quote(source.logName()) + " was restored only by "
+            + successors.keySet().stream().map(Names::quote).collect(Collectors.joining(", "))
+            + ", which may be a drill" + remedy);
+      }
+    }));
+  }
+
+  /** Returns, for each cluster with a successor that is not deleted, whether one began with all of the records. */
+  private static Map<String, Boolean> findCompletenessByClusterId(ArchiveReader reader, Manifest source) {
+    Map<String, Boolean> completenessByClusterId = new TreeMap<>();
+    for (Manifest other : reader.listManifests(source.keys().logName(), (_, _) -> {})) {
+      if (!other.deleted()) {
+        boolean isComplete = reader.isRestoredFromEnd(other, source) || reader.isForkedFromEnd(other, source);
+        if (isComplete || reader.findRestorePoint(other).filter(point -> point.source().equals(source.keys()))
+            .isPresent()) {
+          completenessByClusterId.merge(other.keys().getClusterId(), isComplete, Boolean::logicalOr);
+        }
+      }
+    }
+    return completenessByClusterId;
   }
 
   /**

@@ -206,6 +206,8 @@ public final class ArchiveCommands {
         selector.requireOneSite(sources);
         if (!force) {
           sources.forEach(source -> requireCompleteSuccessor(reader, source));
+          Retirement.requireCommonSuccessor(reader,
+              sources.stream().filter(source -> !selector.isNamed(source)).toList());
         }
         for (Manifest source : sources) {
           Retirement.retireInstance(reader, source);

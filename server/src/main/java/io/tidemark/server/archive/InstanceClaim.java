@@ -282,11 +282,13 @@ final class InstanceClaim {
         found -> found.ifPresentOrElse(this::skipDeletedRecords, onClaimed), onFailure);
   }
 
-  /** Only a retirement lets a successor delete the objects of the first of {@code sources}, or releases the others. */
+  /**
+   * Returns whether {@code other} may be deleting inherited objects without an announcement. A successor of the retired
+   * first of {@code sources} announces its sweeps, unless it runs release 0.3.0, whose manifests have no writer.
+   */
   private static boolean maySweep(Manifest other, List<ArchiveKeys> sources, boolean isRetired) {
-    String forkPinKey = other.writer().map(ManifestWriter::pinKey).orElse("");
-    String pinKey = forkPinKey.isEmpty() ? other.descriptor().initialSettings().archiveOrigin() : forkPinKey;
-    return sources.contains(other.keys()) || isRetired && pinKey.startsWith(sources.getFirst().getRestoreDirectory());
+    return sources.contains(other.keys()) || isRetired && other.writer().isEmpty()
+        && other.descriptor().initialSettings().archiveOrigin().startsWith(sources.getFirst().getRestoreDirectory());
   }
 
   private static ArchiveKeys getSource(String pinKey) {
