@@ -67,6 +67,7 @@ record LocalRun(Path outputDirectory, ClusterOptions options, int logCount, long
     FaultActions actions = new FaultActions(cluster.getCluster(), cluster.getFaults(), recording, progress, Set.of());
     recording.startLoad(workload, extraWorkers, true);
     Thread.sleep(WARM_UP);
+    recording.waitForShardCheckpoints();
     try (ClusterMonitor monitor = new ClusterMonitor(workload, recording.getLogNames(), options.nodeCount());
         ProxyFaults _ = new ProxyFaults(cluster.getCluster().getProxies(), actions, seed)) {
       new RandomFaults(cluster.getCluster(), actions, new DiskFaults(cluster.getCluster(), cluster.getFaults(), disks),

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** Runs the workload against a cluster and writes its history. Workers retry through outages of any length. */
 final class Recorder {
@@ -37,6 +38,8 @@ final class Recorder {
   private final RetentionOperator operator;
   private final List<Thread> threads = new ArrayList<>();
   private final KnownReplicas replicas = new KnownReplicas();
+  /** The offset at which the shards were registered, or -1 if the log has none. */
+  private long shardStartOffset = -1;
   private volatile boolean running = true;
   private volatile boolean majorityDown;
 
@@ -101,12 +104,33 @@ final class Recorder {
   }
 
   private void registerShards(TidemarkClient client, long firstOffset) {
+    shardStartOffset = firstOffset;
     long start = history.getTimeMicros();
     client.getAdmin().registerConsumer(workload.logName(),
         ConsumerRegistration.fromFloor(ShardInstance.CONSUMER_NAME).withShardCount(ShardInstance.SHARD_COUNT));
     for (int index = 0; index < ShardInstance.SHARD_COUNT; index++) {
       history.writeEvent(new Event.Register(history.measureSince(start),
           ShardNames.formatName(ShardInstance.CONSUMER_NAME, index), firstOffset, false));
+    }
+  }
+
+  /**
+   * Returns once every shard has advanced its checkpoint, or after the workload's final timeout. A shard at the first
+   * offset prevents every cut, and the faults may leave too little time for its first assignment.
+   */
+  void waitForShardCheckpoints() throws InterruptedException {
+    if (shardStartOffset < 0) {
+      return;
+    }
+    List<String> shardNames = IntStream.range(0, ShardInstance.SHARD_COUNT)
+        .mapToObj(index -> ShardNames.formatName(ShardInstance.CONSUMER_NAME, index)).toList();
+    long deadlineNanos = System.nanoTime() + workload.finalTimeout().toNanos();
+    try (TidemarkClient client =
+        workload.connectClient(ClientOptions.builder().requestTimeout(workload.finalTimeout()))) {
+      while (System.nanoTime() - deadlineNanos < 0 && client.getAdmin().listConsumers(workload.logName()).stream()
+          .anyMatch(shard -> shardNames.contains(shard.name()) && shard.checkpointOffset() <= shardStartOffset)) {
+        Thread.sleep(RecordingClient.POLL_TIMEOUT);
+      }
     }
   }
 

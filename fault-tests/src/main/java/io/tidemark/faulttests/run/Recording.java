@@ -69,6 +69,12 @@ final class Recording implements Closeable {
     recorders.getFirst().addWorkers(extraWorkers);
   }
 
+  void waitForShardCheckpoints() throws InterruptedException {
+    for (Recorder recorder : recorders) {
+      recorder.waitForShardCheckpoints();
+    }
+  }
+
   /** Writes an event that concerns the whole cluster to every history. */
   void writeEvent(Event event) {
     histories.forEach(history -> history.writeEvent(event));
