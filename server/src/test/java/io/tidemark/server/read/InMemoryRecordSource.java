@@ -24,6 +24,7 @@ final class InMemoryRecordSource implements RecordSource {
   final List<RecordChunk> chunks = new ArrayList<>();
   final Deque<Consumer<Boolean>> pendingBarriers = new ArrayDeque<>();
   final Deque<Runnable> pendingReads = new ArrayDeque<>();
+  final Deque<Consumer<Boolean>> deferredReads = new ArrayDeque<>();
   Floor floor = new Floor(0);
   long firstCachedOffset;
   long stalenessNanos;
@@ -31,6 +32,7 @@ final class InMemoryRecordSource implements RecordSource {
   boolean serving = true;
   int chunksPerRead = 1;
   boolean corrupt;
+  boolean defersReads;
 
   /** Commits a chunk of {@code batchCount} batches with one record each. */
   RecordChunk appendChunk(int batchCount) {
@@ -97,6 +99,14 @@ final class InMemoryRecordSource implements RecordSource {
   @Override
   public boolean isCached(long offset) {
     return offset >= firstCachedOffset;
+  }
+
+  @Override
+  public boolean prepareRead(long offset, Consumer<Boolean> onDone) {
+    if (defersReads) {
+      deferredReads.add(onDone);
+    }
+    return !defersReads;
   }
 
   @Override
