@@ -18,6 +18,7 @@ import io.tidemark.protocol.model.RetentionExplanation.Trend;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -180,6 +181,7 @@ class RetentionPlannerTest {
   }
 
   @Test
+  @Tag("long")
   void decisionsNeitherGrowTheStateNorFillTheBudget() {
     for (int round = 0; round < 400; round++) {
       assertThat(log.appendRecords(100 * PERCENT)).isEmpty();

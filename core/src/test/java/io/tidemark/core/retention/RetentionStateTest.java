@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RetentionStateTest {
@@ -213,6 +214,7 @@ class RetentionStateTest {
   }
 
   @Test
+  @Tag("long")
   void refusesManifestsThatWouldMakeStateCheckpointTooLargeToSend() {
     RetentionFixture fixture = new RetentionFixture(Map.of("snapshots-per-kind", "100"));
     fixture.applyLeaderCommand(new LeaderCommand.RaiseFormat(FormatVersion.V2));

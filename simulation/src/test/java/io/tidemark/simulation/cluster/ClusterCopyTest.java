@@ -14,11 +14,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A cluster whose addresses have all changed does not join the former ones by itself. */
+@Tag("long")
 class ClusterCopyTest extends RestoreScenario {
   private static final List<Integer> VOTER_IDS = List.of(4, 5, 6, 7, 8);
 

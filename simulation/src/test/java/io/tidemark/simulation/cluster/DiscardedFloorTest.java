@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.Response;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A node that lacked space has learned a floor from its leader, and keeps running while the others are restored. */
 @ParameterizedClass(name = "erasesMarkers={0}")
 @ValueSource(booleans = {false, true})
+@Tag("long")
 class DiscardedFloorTest extends RestoreScenario {
   private static final List<Integer> RESTORED_IDS = List.of(1, 2);
 

@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** A log regains its five voters wherever a node can hold it, and no accepted command leaves it with fewer. */
+@Tag("long")
 class RedundancyTest extends ControllerScenario {
   private static final Map<String, String> SETTINGS = Map.of("disk-capacity", "16MiB", "repair-delay", "1s");
   private static final List<Integer> REPAIRED_VOTERS = List.of(1, 2, 3, 4, 6);

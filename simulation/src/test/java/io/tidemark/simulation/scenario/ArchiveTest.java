@@ -36,12 +36,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log with an archive under faults of its nodes and its store. {@code ArchiveIsComplete} checks every step. */
+@Tag("long")
 class ArchiveTest extends Scenario {
   private final SimulatedObjectStore store = cluster.getObjectStore();
 

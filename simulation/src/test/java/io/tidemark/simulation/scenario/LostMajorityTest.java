@@ -19,12 +19,14 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Faults of three disks, which are beyond the fault model, and the operator's recovery from them. */
+@Tag("long")
 class LostMajorityTest extends Scenario {
   private final List<SimulatedNode> majority = List.of(nodeA, nodeB, nodeC);
 

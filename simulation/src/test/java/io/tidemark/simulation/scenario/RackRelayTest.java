@@ -14,9 +14,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Node 3 is alone in its rack. Nodes 1 and 4 share a rack, and so do nodes 2 and 5. */
+@Tag("long")
 class RackRelayTest {
   private abstract static class RelayScenario extends Scenario {
     final List<Envelope> framesWithEntries = new ArrayList<>();

@@ -19,11 +19,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A log whose majority is reachable keeps its leader, or gets one that its clients reach. */
+@Tag("long")
 class ReachableMajorityTest extends Scenario {
   private final List<SimulatedNode> followers = List.of(nodeB, nodeC, nodeD, nodeE);
 
