@@ -28,3 +28,6 @@ shards are now assigned after 0.3 s. The test is unchanged.
 
 **HTTP instances** now keep the remaining delay in their state. Only the time within requests shortens it. They drop it 4 s after their last renewal, by the nodes' wall clocks, since a leader forgets an instance after 6 s
 (`ShardReservationsTest`, `FiltersAndShardsTest.resumedInstanceGetsAnOpenedShardWhileEachLeaderLastsLessThanALease`).
+
+**Open.** A busy HTTP instance spends only milliseconds within its requests. With an election every 4 s, it had not got a dead instance's shards after 40 s (`ShardTest`, expected to fail).
+Counting the time between requests would let a node's wrong clock end another instance's lease early.

@@ -6,6 +6,7 @@
 
 **Fix.** Each unregistration has a decision record. Before the first registration in such a log, the leader reads those (`NameRecall`), and commits their names in a second `RaiseFormat`. Every name matches only until then.
 
-**Cost.** That registration is retried until the pages are read. A name whose page has expired or is unreadable stays forgotten, as in release 0.3.0.
+**Cost.** That registration is retried until the pages are read. A name whose page has expired or is unreadable stays forgotten, as in release 0.3.0
+(`ForgottenNamesTest.expectedToFailUpgradeSuspendsANameWhoseDecisionPageHasExpired`). Nothing else records it, so only matching every name would catch it, which is the bug above.
 
 **Test.** `ForgottenNamesTest`, `PreconditionsTest.registrationOfForgottenNameSuspendsKafkaCommits`.

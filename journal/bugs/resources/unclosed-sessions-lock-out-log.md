@@ -10,6 +10,6 @@
 A session's id is unknown after its expiry, and an unknown id is refused, so no retry is stored twice. The first fix, the command `session expire`, is removed.
 
 **Cost.** If running producers alone exceed the budget, those that have been silent for longest get `SESSION_EXPIRED`, as beyond 4,096 sessions. A leader acts only on its own node's total, so sessions in a log that another,
-emptier node leads stay. They can hold this node's other logs to their equal shares.
+emptier node leads stay. They can hold this node's other logs to their equal shares (`FollowerSessionsTest`, expected to fail). A fix needs followers to report their totals to the leader.
 
 **Test.** `StateSizeTest.expiresUnclosedSessionsBeyondTheBudgetAndRefusesTheirRetries` and `expiresTheSessionsOfIdleLogsForAnotherLog`.

@@ -9,5 +9,6 @@
 **Cost.** A node whose `disk-capacity` cannot hold both loses the discarded history earlier, as one with a small disk did.
 
 **Open.** A disk quota of the node's user is still unknown until a write fails. `statvfs` does not show it, and `quotactl` differs by file system and could not be tested. `SpaceLimitsTest` has the expected failure.
+A second try got no further: the test kernel mounts neither ext4 nor tmpfs with `usrquota`, and its XFS has no quotas. No untested `quotactl` was added, since a wrong capacity evicts consumers.
 
 **Test.** `DiscardedSpaceTest`.
