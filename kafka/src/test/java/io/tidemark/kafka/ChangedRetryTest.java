@@ -7,6 +7,7 @@ import static io.tidemark.kafka.Requests.getPartition;
 import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.server.metrics.KafkaRefusal;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -317,8 +318,11 @@ class ChangedRetryTest {
 
     assertThat(sendRecordAt(20_000, topic, 0, 1, "a")).isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
     assertThat(listLedPartitions(topic)).containsExactly(2);
-    assertThat(sendRecordAt(20_300, topic, 2, 1, "a")).isEqualTo(Errors.NONE);
-    assertThat(listEndOffsets(topic)).containsExactly(1L, 1L, 2L);
+    assertThat(sendRecordAt(20_300, topic, 2, 1, "a")).as("the attempt under the probe, which must not stay cached")
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER);
+    assertThat(listLedPartitions(topic)).containsExactly(0, 1, 2);
+    assertThat(sendRecordAt(20_900, topic, 1, 1, "a")).isEqualTo(Errors.NONE);
+    assertThat(listEndOffsets(topic)).containsExactly(1L, 2L, 1L);
   }
 
   @Test
@@ -376,6 +380,17 @@ class ChangedRetryTest {
           .forEach(record -> values.add(Utils.utf8(record.value())));
     }
     assertThat(values).containsExactly("a", "b", "c", "d", "e", "f");
+  }
+
+  /** A known issue: Sarama stays failed after a record that it has given up, and its error is that of an outage. */
+  @Test
+  void countsTheGapsOfSaramaAsRefusals() {
+    String log = cluster.createLog(0);
+    assertThat(sendAsSarama(log, 0, "a")).isEqualTo(Errors.NONE);
+    long refusalCount = cluster.countRefusals(KafkaRefusal.PRODUCE);
+
+    assertThat(sendAsSarama(log, 2, "c")).isEqualTo(Errors.NOT_ENOUGH_REPLICAS);
+    assertThat(cluster.countRefusals(KafkaRefusal.PRODUCE)).isGreaterThan(refusalCount);
   }
 
   @Test

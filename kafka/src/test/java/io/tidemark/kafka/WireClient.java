@@ -65,7 +65,12 @@ final class WireClient implements AutoCloseable {
 
   /** Sends a Produce request with acks=0, which has no response. */
   void sendWithoutResponse(ProduceRequestData request) {
-    send(request.setAcks((short) 0));
+    sendUnanswered(request.setAcks((short) 0));
+  }
+
+  /** If {@code request} gets a response, the next {@link #receive} fails on its correlation id. */
+  void sendUnanswered(ApiMessage request) {
+    send(request);
     openRequests.removeLast();
   }
 

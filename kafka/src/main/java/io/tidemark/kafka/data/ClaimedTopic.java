@@ -72,6 +72,9 @@ final class ClaimedTopic {
   private boolean isProvenRetry;
   /** The number of Metadata requests when a possibly abandoned request was first refused. */
   private long refusalMetadataCount = Long.MAX_VALUE;
+  /** The partition of the last probe, and the number of Metadata requests once the client has got that. */
+  private int probedIndex = -1;
+  private long probeMetadataCount = -1;
 
   ClaimedTopic(Caller caller, String name, long producerId) {
     this.caller = caller;
@@ -238,9 +241,13 @@ final class ClaimedTopic {
     unchangedAttemptCount = hasSameAssignment(sent, refusedBatches) ? unchangedAttemptCount + 1 : 1;
     if (conflicts.isEmpty() || isDuplicate || !isProvenRetry && unchangedAttemptCount >= MAX_UNCHANGED_ATTEMPTS) {
       lastBatches.stream().filter(last -> !isResent(last, sent)).forEach(settledBatches::add);
-      needsCheck = false;
       isProvenRetry = false;
       refusedBatches = Map.of();
+      if (!isDuplicate && followsProbe(sent)) {
+        probedIndex = -1;
+        return Failure.of(ErrorCode.SEQUENCE_GAP, "the records are new; retry with all partitions of '" + name + "'");
+      }
+      needsCheck = false;
       refusalMetadataCount = Long.MAX_VALUE;
       return Response.DONE;
     }
@@ -248,9 +255,20 @@ final class ClaimedTopic {
     LastBatch latest = conflicts.stream().max(Comparator.comparingLong(last -> last.summary().timestamp())).get();
     if (shouldProbe(latest.summary(), sent)) {
       caller.getPartitionProbes().addProbe(name, latest.index());
+      probedIndex = latest.index();
+      probeMetadataCount = caller.getPartitionProbes().getMetadataRequestCount() + 1;
     }
     return Failure.of(ErrorCode.SEQUENCE_GAP, "partition " + latest.index() + " of log '" + name
         + "' may have stored records of this request already; retry it with that assignment");
+  }
+
+  /**
+   * Returns whether the client seems to cache a probe. Only an error makes it read Metadata again. Otherwise a later
+   * send to a hidden partition fails halfway, and can be repeated if its broker changes.
+   */
+  private boolean followsProbe(Map<Integer, BatchSummary> sent) {
+    return sent.keySet().equals(Set.of(probedIndex))
+        && caller.getPartitionProbes().getMetadataRequestCount() == probeMetadataCount;
   }
 
   /** A probe hides the partitions of records with a key, and those of a first assignment with several batches. */

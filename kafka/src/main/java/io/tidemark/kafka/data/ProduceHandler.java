@@ -105,9 +105,14 @@ public final class ProduceHandler {
     var options = new Options(request, isTransactional, acks, request.readInt());
     List<Partition<ByteBuf>> batches = request.readPartitions(request::readSlice);
     isSarama = software == ClientSoftware.UNNAMED && request.getVersion() == FIRST_SERVED_VERSION;
-    boolean mayRedistribute = software == ClientSoftware.UNNAMED && !isSarama && acks != 0
-        && caller.getClusterFormat() >= FormatVersion.V4;
+    boolean mayBeKafkajs = software == ClientSoftware.UNNAMED && !isSarama && acks != 0;
+    boolean mayRedistribute = mayBeKafkajs && caller.getClusterFormat() >= FormatVersion.V4;
     resolving = false;
+    if (mayBeKafkajs && batches.isEmpty()) {
+      // After a probe, kafkajs sends this to its former broker, and the records to another. After a success, a retry
+      // sends nothing to this node. An error refreshes Metadata, which can repeat the records; a timeout does not.
+      return CompletableFuture.completedFuture(Reply.NONE);
+    }
     usesClaims = mayRedistribute
         && batches.stream().anyMatch(batch -> isPartitioned(batch) && readHeader(batch.value()).producerId() >= 0);
     if (usesClaims) {
@@ -398,6 +403,9 @@ public final class ProduceHandler {
       caller.getChannel().execute(acksZeroProducer::closeConnection);
     } else if (!failure.code().isRetriable()) {
       refusals.recordRefusal(KafkaRefusal.PRODUCE, request, topic, failure.message());
+    } else if (isSarama && failure.code() == ErrorCode.SEQUENCE_GAP) {
+      refusals.recordRefusal(KafkaRefusal.PRODUCE, request, topic,
+          failure.message() + ". If Sarama has reported an earlier record as failed, create a new producer");
     }
     KafkaError error = switch (failure.code()) {
       case NOT_LEADER, REPLICA_UNAVAILABLE -> KafkaError.NOT_LEADER_OR_FOLLOWER;
