@@ -45,15 +45,6 @@ void main(String[] arguments) throws Exception {
 """
 
 
-def build_java_command(source_path: pathlib.Path) -> list:
-    java_home = subprocess.check_output(["bash", "-c", 'source bin/find-jdk.bash && find_jdk && echo "$java_home"'],
-                                        text=True).strip()
-    client_jars = list(pathlib.Path.home().glob(".m2/repository/org/apache/kafka/kafka-clients/*/*[0-9].jar"))
-    require(client_jars, "~/.m2 has no kafka-clients jar")
-    logging_jar = next(pathlib.Path("cli/target/lib").glob("slf4j-api-*.jar"))
-    return [f"{java_home}/bin/java", "-cp", f"{max(client_jars)}:{logging_jar}", source_path]
-
-
 def get_coordinator_id(cluster: Cluster) -> int:
     return next(row["node_id"] for row in cluster.call("node", "list") if row["controller"])
 

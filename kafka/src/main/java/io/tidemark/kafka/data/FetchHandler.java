@@ -46,6 +46,7 @@ public final class FetchHandler {
   private final RepeatedRefusals repeatedRefusals;
   private final RackRouter router;
   private final FetchPositions positions;
+  private final PauseDetector pauseDetector;
   private final FetchRangeRecorder rangeRecorder;
   private final FetchBuffers buffers;
   private @Nullable OpenFetch openFetch;
@@ -60,11 +61,13 @@ public final class FetchHandler {
     buffers = new FetchBuffers(channel, cluster.getResources(), caller::hasReadQuota, this::completeIfReady);
     router = new RackRouter(cluster, caller, new ProxyBrokers(channel, software), this::completeIfReady);
     positions = new FetchPositions(cluster.getEventLoop()::getNanoTime);
+    pauseDetector = new PauseDetector(cluster.getEventLoop()::getNanoTime);
     rangeRecorder = new FetchRangeRecorder(cluster.getFetchRanges(), caller);
   }
 
   public CompletableFuture<Reply> handleFetch(Request header) {
     FetchRequest request = FetchRequest.parse(header);
+    pauseDetector.recordRequest();
     return Futures.mapAll(request.partitions(), caller::resolvePartition).thenComposeAsync(
         locations -> Futures
             .mapAll(IntStream.range(0, locations.size()).boxed().toList(),
@@ -149,6 +152,7 @@ public final class FetchHandler {
     long maxBytes = Math.min(fetch.request().maxBytes(), FetchBuffers.MAX_RESPONSE_BYTES);
     long totalBytes = 0;
     boolean repeatsRefusal = false;
+    boolean withholdsError = false;
     List<Partition<FetchResult>> results = new ArrayList<>(fetch.sources().size());
     for (Source source : fetch.sources()) {
       FetchResult result = takeResult(fetch.request(), source, maxBytes - totalBytes, totalBytes == 0);
@@ -157,6 +161,7 @@ public final class FetchHandler {
       if (result.error() == KafkaError.NONE && result.visibleOffset() < 0) {
         // Another topic has completed the fetch before this one has an outcome, so its refusals keep their count.
         results.add(partition.withValue(result));
+        withholdsError |= isBelowFloor(source.getFailure());
         continue;
       }
       KafkaError error =
@@ -164,7 +169,13 @@ public final class FetchHandler {
       repeatsRefusal |= repeatedRefusals.isRepeated(partition.formatKey());
       results.add(partition.withValue(result.withError(error)));
     }
-    finishFetch(fetch, repeatsRefusal && totalBytes == 0, output -> FetchResult.writeResults(output, results));
+    pauseDetector.recordResponse(withholdsError);
+    finishFetch(fetch, (repeatsRefusal || withholdsError) && totalBytes == 0,
+        output -> FetchResult.writeResults(output, results));
+  }
+
+  private static boolean isBelowFloor(@Nullable Failure failure) {
+    return failure != null && failure.code() == ErrorCode.BELOW_FLOOR;
   }
 
   private boolean isReady(OpenFetch fetch) {
@@ -188,6 +199,10 @@ public final class FetchHandler {
     long fetchOffset = source.partition().value().offset();
     if (failure != null) {
       buffers.closeBuffer(source.logId());
+      if (isBelowFloor(failure) && caller.getSoftware() == ClientSoftware.JAVA
+          && rangeRecorder.continuesOtherConnection(request.header(), source.logId(), fetchOffset)) {
+        pauseDetector.recordReconnection();
+      }
       if (failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE) {
         rangeRecorder.recordFetch(request.header(), source.logId(), fetchOffset, FetchRange.BEYOND_END);
       }
@@ -224,7 +239,8 @@ public final class FetchHandler {
     caller.checkLocation(key, failure);
     positions.recordFailure(key, partition.value().offset(), failure);
     // After an error the client would look for the new log's leader, which does not know the position.
-    if (failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && positions.isInGracePeriod(key)) {
+    if (failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && positions.isInGracePeriod(key)
+        || isBelowFloor(failure) && pauseDetector.isInGracePeriod()) {
       return KafkaError.NONE;
     }
     KafkaError error = failure.code() == ErrorCode.OFFSET_OUT_OF_RANGE

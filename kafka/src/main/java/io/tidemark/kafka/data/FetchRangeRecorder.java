@@ -21,6 +21,13 @@ final class FetchRangeRecorder {
     this.caller = caller;
   }
 
+  /** Returns whether this connection is new to the log, and its client has stopped at {@code offset} before. */
+  boolean continuesOtherConnection(Request request, long logId, long offset) {
+    return !entriesByLogId.containsKey(logId)
+        && ranges.listRanges(logId, caller.computeClientHash(request.getClientId()))
+            .stream().anyMatch(range -> range.isContinuedAt(offset));
+  }
+
   void recordFetch(Request request, long logId, long fetchOffset, long nextOffset) {
     FetchRanges.Entry entry = entriesByLogId.get(logId);
     if (entry != null) {
