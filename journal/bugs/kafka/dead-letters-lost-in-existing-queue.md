@@ -17,4 +17,6 @@ refusal costs a query. It needs format 4.
 
 **Open** if the admin client's id is replaced too, by `client.id` or `admin.client.id` of the worker. Its only request then equals that of `kafka-topics --list`, which must get the true list.
 
+**Open** too for a task that started before format 4, until it restarts (`DeadLetterTest`; not run with Connect). Release 0.3.0 refuses those dead letters as well, and the task sends no second CreateTopics.
+
 **Test.** `DeadLetterTest.storesDeadLettersUnderAnyClientIdInAnExistingLogThatConnectHasDeclared`.

@@ -5,7 +5,10 @@ import static io.tidemark.kafka.Requests.produceBatch;
 import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.FormatVersion;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
@@ -16,8 +19,10 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.api.io.TempDir;
 
 @ExtendWith(SharedCluster.class)
 class DeadLetterTest {
@@ -90,6 +95,27 @@ class DeadLetterTest {
     prepareDeadLetterQueue("exports");
 
     expectError(createBatch(-1, -1, -1, "a"), Errors.INVALID_RECORD, "not idempotent");
+  }
+
+  /** A known issue: Connect names its queue only when the task starts, and only format 4 makes it do so. */
+  @Test
+  @Tag("long")
+  void expectedToFailStoresTheDeadLettersOfATaskThatStartedBeforeFormat4(@TempDir Path directory) throws IOException {
+    try (var upgraded = new TestCluster(directory, 1, Map.of(), ClientOptions.DEFAULTS, FormatVersion.V3)) {
+      cluster = upgraded;
+      log = upgraded.createLog(0);
+      prepareDeadLetterQueue("connector-dlq-adminclient-exporter-0");
+      upgraded.upgradeNode(1);
+      TestCluster.waitUntil(() -> upgraded.getListener(1).cluster().getClusterFormat() == FormatVersion.V4);
+      upgraded.appendRecords(log, 1);
+      reconnect();
+      Requests.identifyAsJavaClient(client);
+      client.setClientId("exports");
+
+      expectError(createBatch(-1, -1, -1, "a"), Errors.INVALID_RECORD, "not idempotent");
+      prepareDeadLetterQueue("connector-dlq-adminclient-exporter-0");
+      expectError(createBatch(-1, -1, -1, "a"), Errors.NONE, null);
+    }
   }
 
   /** Connect creates the queue unless it is listed, by default with three replicas. */

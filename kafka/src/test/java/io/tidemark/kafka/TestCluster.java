@@ -47,7 +47,7 @@ final class TestCluster implements AutoCloseable {
   private final Map<Integer, NodeProcess> processes = new HashMap<>();
   private final Map<Integer, KafkaListener> listeners = new HashMap<>();
   private final TidemarkClient client;
-  private final int formatVersion;
+  private int formatVersion;
 
   TestCluster(Path directory, int nodeCount) throws IOException {
     this(directory, nodeCount, Map.of(), ClientOptions.builder().build());
@@ -113,6 +113,12 @@ final class TestCluster implements AutoCloseable {
     settingsByNodeId.get(nodeId).putAll(changedSettings);
     configs.put(nodeId, NodeConfig.parse(settingsByNodeId.get(nodeId)));
     startNode(nodeId);
+  }
+
+  /** Restarts the node with the current format, which every later start has too. */
+  void upgradeNode(int nodeId) throws IOException {
+    formatVersion = FormatVersion.CURRENT;
+    restartNode(nodeId, Map.of());
   }
 
   KafkaListener getListener(int nodeId) {
