@@ -34,3 +34,15 @@ Each rule of [entry 210](../decisions/210-late-readers.md) on a proxy's memory h
 | A reader that waits for a cursor holds no quota | `DeferredReadTest`, which is new |
 
 **`PausedReadersTest` still passes without the first two rows.** A case that fails would need a memory limit or a delay close to what the fixed proxy needs, and so would be a flake.
+
+## Seeds of the tests on limited links
+
+CI runs these with seed 1, so they are deterministic there. At `732b83bf` that seed passes, and seeds 2 to 6 have 13 failures. None violates an invariant, and each is of a kind that
+[review 299](299-seeds-of-the-link-tests.md) explains. Routes and stripes adapt only after they have measured a congestion, and the time for that depends on the links' rates. None was fixed, and no bound changed.
+
+| Test | Failures | Result |
+| --- | --- | --- |
+| `StripedReadTest` | 6 | A lag of 20 to 61 ms, against less than 20, while the stripes settle |
+| `SharedReadTest` | 3 | Eight separate clients need more than 5 s to share one copy |
+| `LimitedBandwidthTest` | 3 | The slowest append takes 115 ms against 100 and 160 against 150 after a jump of the load, and 55 against 25 during a catch-up |
+| `PausedHostRoutingTest` | 1 | A delay of 45 ms starts relays |
