@@ -12,3 +12,11 @@ Each was checked against the client's source. Only the first column's runs and t
 | A commit of metadata alone is refused above 80% (`KafkaCommitsTest`) | Each takes space and frees none, so it would fill the log. Confirming it without storing it would be a wrong answer |
 | kafkajs asks a node of 0.2.0 for Metadata (no test) | That node's answer cannot change. Upgraded nodes cannot omit it either: a bootstrap address may name it, and kafkajs must find its coordinator among the brokers |
 | A librdkafka group resumes one session timeout after a long outage: 44 s in a run | `rd_kafka_cgrp_session_timeout_check` drops the member id, so the stored member is silent, and may be another client that is in a batch |
+
+## Later attempts
+
+**The stored member of librdkafka.** A join that is not the client's first was taken for any stored member with its user, host and client id that had not yet contacted the coordinator. In `librdkafka-waits-after-long-outage` the wait fell from 30 s to
+under 1 s. But in a test on the wire, such a join then started a generation without another live member that had the same host and client id, which is the default for two clients on one host. That is
+[an overlap](../bugs/kafka/coordinator-change-assigns-partition-twice.md), so the change was not kept.
+
+The other rows still have no attempt in code.

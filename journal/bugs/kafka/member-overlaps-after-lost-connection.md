@@ -20,8 +20,12 @@ It did the same to a cooperative member of kafka-clients, which drops its id whe
 
 So did waiting for the closed connection of librdkafka, whose `close()` names no member after a refusal in the background.
 
-**Open.** A closed connection still counts as the end of any client but kafka-clients. A new client of kafka-clients, kafkajs, Sarama or aiokafka, or one of librdkafka that has repeated its first join, is still taken for a disconnected member with its host and client id. A member that commits within a batch, and loses its connection in those 10 s, sends exactly what `close()` sends. Accepting the commits of a former coordinator's members would remove that case for a change
-of coordinator, but needs their consumer epochs in the catalog.
+**Open.** A closed connection still counts as the end of any client but kafka-clients. A new client of kafka-clients, kafkajs, Sarama or aiokafka, or one of librdkafka that has repeated its first join, is still taken for a disconnected member with its host and client id. A member that commits within a batch, and loses its connection in those 10 s, sends exactly what `close()` sends.
+
+**Failed attempt: accepting the commits of a former coordinator's members.** A forward commit of kafka-clients was stored under the consumer's current epoch, if a Kafka client had set the checkpoint and no rewind, move or restore
+was pending. In a test on the wire, the group then waited for a member that lost its connection after that commit, and the 15 existing cases of `ReplacedGroupTest` passed. But the commit also succeeded after a native instance had opened the
+consumer, so a replaced member moved the checkpoint. The log cannot tell that opening from a coordinator's. It was not kept, and no real client ran it. An exact check needs each group's epochs in the catalog, and would still leave the
+rewinds and the other clients.
 
 **Cost.** A client that ends after the refusal of a heartbeat, as after a rewind, and before its next poll, delays its group for `max.poll.interval.ms`. Static members are replaced at once.
 
