@@ -9,6 +9,7 @@ import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
@@ -138,6 +139,34 @@ class RewoundMemberTest {
     joinAs("librdkafka");
 
     assertThat(commit(9)).isEqualTo(Errors.POLICY_VIOLATION);
+  }
+
+  @Test
+  void refusesAnOffsetOfADeletedLogInASuccessorThatReusesIt() {
+    joinAs("librdkafka");
+    recreateLog(0);
+    member = joinGroup(client, group, log);
+
+    assertThat(List.of(commit(5), commit(0))).containsExactly(Errors.POLICY_VIOLATION, Errors.NONE);
+  }
+
+  @Test
+  void acceptsAnOffsetOfASuccessorThatStartsAtTheDeletedLogsEnd() {
+    joinAs("librdkafka");
+    recreateLog(10);
+    member = joinGroup(client, group, log);
+
+    assertThat(commit(15)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void expectedToFailRefusesAnOffsetOfADeletedLogOnANewConnection() throws IOException {
+    joinAs("librdkafka");
+    recreateLog(0);
+    client.close();
+    joinAs("librdkafka");
+
+    assertThat(commit(5)).as("the bug no longer shows").isEqualTo(Errors.NONE);
   }
 
   @Test
@@ -297,6 +326,14 @@ class RewoundMemberTest {
   private void joinWith(JoinGroupRequestData join) {
     member = client.call(join);
     client.call(Requests.createSync(group, member));
+  }
+
+  private void recreateLog(long firstOffset) {
+    cluster.getAdmin().unregisterConsumer(log, group);
+    cluster.getAdmin().deleteLog(log);
+    cluster.getAdmin().createLog(log, Map.of("max-bytes", "1MiB"), firstOffset);
+    cluster.appendRecords(log, 10);
+    waitForRemoval();
   }
 
   private void rebalance() {

@@ -96,6 +96,11 @@ final class ConsumerLease {
     return knownOffset;
   }
 
+  /** Returns the last known end of the log, or -1. */
+  long getEndOffset() {
+    return endOffset;
+  }
+
   /** Returns whether a member has committed an offset below the previous one. */
   boolean hasRewound() {
     return hasRewound;
@@ -173,6 +178,11 @@ final class ConsumerLease {
       member.replayEvidence.minimumPositions.recordEndOffset(location.logId(), endOffset, endQueryNanos);
     }
     long startNanos = eventLoop.getNanoTime();
+    if (member.joinsInBackground() && offset > confirmedOffset && !member.replayEvidence.verifyLog(location)) {
+      return CompletableFuture.completedFuture(Failure.of(ErrorCode.CONDITION_FAILED, "log '" + location.name()
+          + "' was created again with offsets of its predecessor, from which a member of '" + name
+          + "' may have offset " + offset + "; restart that member"));
+    }
     return enqueue(() -> {
       CompletableFuture<Response> opened =
           epoch == NOT_OPENED ? takeEpoch(caller, false) : CompletableFuture.completedFuture(Response.DONE);
@@ -353,11 +363,15 @@ final class ConsumerLease {
     long queryNanos = eventLoop.getNanoTime();
     return caller.queryLog(location, new Query.FindStart(name)).thenApplyAsync(response -> {
       if (response instanceof ConsumerResponse.StartPoint start && start.consumer().isPresent()) {
-        endOffset = start.consumer().get().checkpointOffset() + start.consumer().get().lagRecords();
-        endQueryNanos = queryNanos;
+        recordEndOffset(start.consumer().get(), queryNanos);
       }
       return recordAvailability(response);
     }, eventLoop);
+  }
+
+  private void recordEndOffset(ConsumerInfo consumer, long queryNanos) {
+    endOffset = consumer.checkpointOffset() + consumer.lagRecords();
+    endQueryNanos = queryNanos;
   }
 
   private Response recordAvailability(Response response) {
@@ -370,8 +384,10 @@ final class ConsumerLease {
   }
 
   private CompletableFuture<Response> commitCommand(Caller caller, Command command) {
+    long startNanos = eventLoop.getNanoTime();
     return caller.commitCommand(location, command).thenApplyAsync(response -> {
       if (response instanceof ConsumerResponse.ConsumerResult(ConsumerInfo consumer)) {
+        recordEndOffset(consumer, startNanos);
         epoch = consumer.epoch();
         observedOffset = -1;
         confirmedOffset = consumer.checkpointOffset();

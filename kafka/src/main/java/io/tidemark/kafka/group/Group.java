@@ -148,6 +148,9 @@ final class Group {
       members.put(member.id, member);
     }
     member.mayRetryOldCommit &= !member.hasRefusedRetry;
+    for (String topic : request.topics()) {
+      member.replayEvidence.recordSubscription(topic, leases.listLeases(topic));
+    }
     member.request = request;
     member.caller = caller;
     CompletableFuture<Member.Joined> result = member.awaitJoin();

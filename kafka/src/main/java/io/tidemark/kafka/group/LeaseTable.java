@@ -3,6 +3,7 @@ package io.tidemark.kafka.group;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -34,6 +35,11 @@ final class LeaseTable {
 
   Stream<ConsumerLease> streamLeases(String topic) {
     return getLeases(topic).values().stream();
+  }
+
+  /** Returns a view that keeps its leases when the table is cleared. */
+  Collection<ConsumerLease> listLeases(String topic) {
+    return getLeases(topic).values();
   }
 
   boolean containsLease(ConsumerLease lease) {

@@ -1,13 +1,17 @@
 package io.tidemark.kafka.group;
 
+import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.message.Response;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /**
  * What shows that a member which joins in the background no longer commits records from before a rewind. Its fetches
- * show nothing, since they run in the background too. All keys are log ids. Used on the coordinator's loop.
+ * show nothing, since they run in the background too. Numeric keys are log ids. Used on the coordinator's loop.
  */
 final class ReplayEvidence {
   final MinimumPositions minimumPositions = new MinimumPositions();
@@ -22,6 +26,9 @@ final class ReplayEvidence {
   private final Map<Long, Long> refusedSuspensionIds = new HashMap<>();
   /** The suspensions whose rewinds precede every record that the application holds. */
   private final Map<Long, Long> outlastedSuspensionIds = new HashMap<>();
+  private final Map<String, Collection<ConsumerLease>> leasesByTopic = new HashMap<>();
+  /** Those of the earliest membership on this connection whose records the application may hold. */
+  private final Map<String, Collection<ConsumerLease>> formerLeasesByTopic = new HashMap<>();
   private boolean hasPolled;
 
   void inheritFrom(ReplayEvidence predecessor) {
@@ -30,7 +37,30 @@ final class ReplayEvidence {
     outlastedSuspensionIds.putAll(predecessor.outlastedSuspensionIds);
     if (predecessor.hasPolled) {
       outlastedSuspensionIds.putAll(predecessor.refusedSuspensionIds);
+    } else {
+      formerLeasesByTopic.putAll(predecessor.formerLeasesByTopic);
     }
+    predecessor.leasesByTopic.forEach(formerLeasesByTopic::putIfAbsent);
+  }
+
+  void recordSubscription(String topic, Collection<ConsumerLease> leases) {
+    if (!leases.isEmpty()) {
+      leasesByTopic.put(topic, leases);
+    }
+  }
+
+  /** Returns false if the application may hold records of a deleted log whose offsets {@code location} reuses. */
+  boolean verifyLog(Response.LogLocation location) {
+    Collection<ConsumerLease> leases =
+        formerLeasesByTopic.getOrDefault(Partitions.getLogName(location.name()), List.of());
+    if (leases.stream().limit(1).allMatch(
+        lease -> LeaseTable.computeFirstId(lease.getLocation()) == LeaseTable.computeFirstId(location))
+        || leases.stream().noneMatch(lease -> lease.getLocation().name().equals(location.name())
+            && lease.getEndOffset() > location.firstOffset())) {
+      return true;
+    }
+    refusedLogIds.add(location.logId());
+    return false;
   }
 
   /** An offset below the former minimum position shows that the application has started over. */
