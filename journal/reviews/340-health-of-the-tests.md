@@ -1,11 +1,11 @@
 # 340. The time of `mvn verify`, possible flakes, and lost strictness
 
-All runs shared a 32-core machine whose load was between 100 and 160.
+All runs shared a 32-core machine whose load was between 45 and 160.
 
 ## `mvn verify`
 
 29 classes and 7 methods gained the tag `long`. `.ci/run` runs the same tests as before. On two cores, the first 27 tags lowered the CPU time from 1,216 to 1,034 s.
-Both runs took over 16 minutes, since other processes used those cores. From the times of the tagged tests, 11 min 42 s should become about 8 min 30 s. **That is an estimate.**
+Both runs took over 16 minutes, since other processes used those cores. With all tags, at a load of about 50, it took 917 s of CPU time and 13 min 23 s. From the times of the tagged tests, 11 min 42 s should become about 8 min 30 s. **That is an estimate.**
 
 ## Possible flakes
 
