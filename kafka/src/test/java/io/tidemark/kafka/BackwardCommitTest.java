@@ -74,9 +74,42 @@ class BackwardCommitTest {
     assertThat(getCheckpoint()).isOne();
   }
 
-  /** A known issue: the join of aiokafka on a new connection equals that of a new client. */
+  /** A change of coordinator looks the same, and must not stop an application that seeks back. */
   @Test
-  void expectedToFailKeepsAnOperatorsCheckpointIfAMemberThatNamesNoSoftwareReconnects() throws IOException {
+  void letsALibrdkafkaMemberSeekBackOnANewConnection() throws IOException {
+    JoinGroupResponseData removed = joinGroup(other, group, log);
+    cluster.getAdmin().checkpointConsumer(log, group, 8);
+    waitUntil(() -> sendHeartbeat(other, group, removed) == Errors.UNKNOWN_MEMBER_ID);
+    other.close();
+    // The correlation id of the join then shows that the client is not a new one.
+    for (int requestCount = 0; requestCount < 10; requestCount++) {
+      Requests.identifyClient(client, "librdkafka");
+    }
+
+    assertThat(commit(client, joinGroup(client, group, log), 1)).isEqualTo(Errors.NONE);
+  }
+
+  @Test
+  void letsTheOwnerCommitItsRecordsAfterALateCommitOfTheFormerOwner() {
+    JoinGroupResponseData removed = joinGroup(client, group, log);
+    cluster.getAdmin().checkpointConsumer(log, group, 2);
+    waitUntil(() -> sendHeartbeat(client, group, removed) == Errors.UNKNOWN_MEMBER_ID);
+    JoinGroupResponseData first = joinGroup(client, group, log);
+    other.send(createJoin(group, "", log));
+    waitUntil(() -> sendHeartbeat(client, group, first) == Errors.REBALANCE_IN_PROGRESS);
+    JoinGroupResponseData owner = client.call(createJoin(group, first.memberId(), log));
+    JoinGroupResponseData formerOwner = other.receive();
+    client.call(Requests.createSync(group, owner)
+        .setAssignments(List.of(createAssignment(owner, true), createAssignment(formerOwner, false))));
+    assertThat(commit(other, formerOwner, 8)).isEqualTo(Errors.NONE);
+
+    assertThat(List.of(commit(client, owner, 1), commit(client, owner, 3)))
+        .containsExactly(Errors.POLICY_VIOLATION, Errors.NONE);
+  }
+
+  /** A known issue: on a new connection, the commit of an old record equals a seek. */
+  @Test
+  void expectedToFailKeepsAnOperatorsCheckpointIfTheRemovedMemberReconnects() throws IOException {
     try (WireClient earlier = cluster.connectTo(1)) {
       JoinGroupResponseData removed = joinGroup(earlier, group, log);
       cluster.getAdmin().checkpointConsumer(log, group, 8);

@@ -43,6 +43,8 @@ final class ConsumerLease {
   private long knownOffset = -1;
   /** The last checkpoint that the log has confirmed to this lease, or -1. */
   private long confirmedOffset = -1;
+  /** Its value at the start of the current generation. */
+  private long generationStartOffset = -1;
   /** The log's end in the answer to the query that was sent at {@link #endQueryNanos}, or -1. */
   private long endOffset = -1;
   private long endQueryNanos;
@@ -94,6 +96,10 @@ final class ConsumerLease {
 
   long getKnownOffset() {
     return knownOffset;
+  }
+
+  void recordGeneration() {
+    generationStartOffset = confirmedOffset;
   }
 
   /** Returns the last known end of the log, or -1. */
@@ -208,7 +214,7 @@ final class ConsumerLease {
 
   private boolean mayUndoCheckpoint(Member member, long offset) {
     return offset < confirmedOffset && !member.replayEvidence.isLastCommit(location.logId(), confirmedOffset)
-        && member.mayCommitOldRecord(location.name(), eventLoop.getNanoTime());
+        && member.mayCommitOldRecord(location.name(), offset < generationStartOffset, eventLoop.getNanoTime());
   }
 
   /** Returns whether {@link #commitForMember} has refused an offset that may precede a rewind. */

@@ -341,6 +341,7 @@ final class Group {
     protocol = findCommonProtocol(leader.request, members.values().stream().map(member -> member.request).toList())
         .orElseThrow();
     List<Member.Description> descriptions = describeMembers();
+    leases.streamTopics().flatMap(leases::streamLeases).forEach(ConsumerLease::recordGeneration);
     for (Member member : members.values()) {
       member.recordGeneration(phaseStartNanos);
       member.assignment = Member.NO_BYTES;

@@ -85,8 +85,7 @@ final class LostMembers {
     }
     member.mayHoldOldRecords = member.joinsInBackground() && (predecessor != null
         || !clients.membersByConnection.isEmpty() || clients.reconnectDeadlineNanos - nowNanos > 0);
-    member.isFormerMember = member.mayHoldOldRecords
-        && (predecessor != null || member.caller.getSoftware().mayBeLibrdkafka() && !member.request.isFirstJoin());
+    member.isFormerMember = member.mayHoldOldRecords && predecessor != null;
   }
 
   void recordRemoval(Member member) {

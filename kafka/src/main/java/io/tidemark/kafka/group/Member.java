@@ -46,7 +46,7 @@ final class Member {
   long lastContactNanos;
   /** Whether the application may commit records that it got before this membership; see {@link LostMembers}. */
   boolean mayHoldOldRecords;
-  /** Whether, beyond that, the client is known not to be a new one. */
+  /** Whether, beyond that, this coordinator has removed a member on the same connection. */
   boolean isFormerMember;
   final ReplayEvidence replayEvidence = new ReplayEvidence();
   /** Whether kafkajs may repeat a commit from before this membership; see {@link CommitRetries}. */
@@ -115,9 +115,14 @@ final class Member {
         && TimeUnit.NANOSECONDS.toMillis(nowNanos - joinNanos) - POLL_CHECK_DELAY_MILLIS > getMaxPollIntervalMillis();
   }
 
-  /** Returns whether a commit below another client's checkpoint may be that of an old record, instead of a seek. */
-  boolean mayCommitOldRecord(String logName, long nowNanos) {
-    return joinsInBackground() && (isFormerMember && !hasOutlastedPollInterval(nowNanos) || lacksPartition(logName));
+  /**
+   * Returns whether a commit below another client's checkpoint may be that of an old record, instead of a seek.
+   *
+   * @param precedesGeneration whether it is also below the checkpoint at which this generation has started
+   */
+  boolean mayCommitOldRecord(String logName, boolean precedesGeneration, long nowNanos) {
+    return joinsInBackground()
+        && (precedesGeneration && isFormerMember && !hasOutlastedPollInterval(nowNanos) || lacksPartition(logName));
   }
 
   /** Returns false if the assignment is not one of the consumer protocol. */
