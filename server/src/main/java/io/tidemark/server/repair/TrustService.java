@@ -119,7 +119,7 @@ public final class TrustService implements ReplicaService {
       if (needsTrust()) {
         Optional<String> blockingReason = isExpired.getAsBoolean()
             ? Optional.of("the request arrived after its deadline, or after the replica restarted")
-            : survey.findBlockingReason();
+            : survey.findBlockingReason().or(() -> describeEmptyRestoredLog(survey));
         if (blockingReason.isPresent()) {
           return Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "the disk of node " + context.config().nodeId()
               + " is not trusted for log " + context.descriptor().name() + ": " + blockingReason.get());
@@ -128,6 +128,14 @@ public final class TrustService implements ReplicaService {
       }
       return new StatusResponse.ReplicaReport(context.replica().getStatus());
     }, context.guardedExecutor());
+  }
+
+  /** Empty replicas of a restored log elect no leader, and once active they would also prevent its deletion. */
+  private Optional<String> describeEmptyRestoredLog(VoterSurvey survey) {
+    return context.descriptor().isRestored() && survey.getNewestPosition().index() == 0
+        ? Optional.of("a restored log cannot start from empty disks. If no voter has a copy, run 'tidemark log delete',"
+            + " and restore the log from its archive again")
+        : Optional.empty();
   }
 
   /** A replica that follows a leader is about to get its proof, and trusting a rolled-back disk can lose records. */

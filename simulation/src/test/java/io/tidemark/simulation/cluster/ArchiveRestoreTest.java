@@ -9,16 +9,19 @@ import io.tidemark.archive.Manifest;
 import io.tidemark.archive.RestorePoint;
 import io.tidemark.archive.Retirement;
 import io.tidemark.client.internal.AsyncSession;
+import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
-import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LogPosition;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.time.Duration;
@@ -62,7 +65,33 @@ class ArchiveRestoreTest extends ArchiveScenario {
   }
 
   @Test
+  void refusesTrustInEmptyDisksOfARestoredLog() {
+    emptyDisksOfRestoredLog();
+
+    assertThat(awaitResult(cluster.client.sendRequest(cluster.getNode(1),
+        new ReplicaRequest.TrustDisk(log.logId(), "alice", "the disk is empty"), TIMEOUT)))
+        .isInstanceOfSatisfying(Failure.class, failure -> assertThat(failure.message()).contains("log delete"));
+
+    assertThat(awaitResult(deleteLog(log))).isNotInstanceOf(Failure.class);
+    log = awaitResult(startRestoredLog(prepareRestore(Long.MAX_VALUE)));
+    assertThat(readFromFloor()).containsExactly("a0", "a1");
+  }
+
+  /** The election has its own check, because the copy that justified a trust can be lost afterwards. */
+  @Test
   void trustedEmptyDisksElectNoLeaderOfARestoredLog() {
+    emptyDisksOfRestoredLog();
+    RaftReplica raft = cluster.getNode(1).findReplica(log.logId()).orElseThrow().getRaft();
+
+    raft.trustDisk(new LogRequest.Control(log.logId(), 1, "alice", new PolicyCommand.RecordTrustedDisk(1, "test")),
+        LogPosition.START, 0);
+    cluster.runFor(TIMEOUT);
+
+    assertThat(raft.isTrusted()).isTrue();
+    assertThat(findState()).isEmpty();
+  }
+
+  private void emptyDisksOfRestoredLog() {
     startWithLog(1);
     appendAndArchive("a", 2);
     awaitResult(deleteLog(log));
@@ -81,13 +110,6 @@ class ArchiveRestoreTest extends ArchiveScenario {
 
     // This call is retried, so it replaces the connection from before the reboot.
     cluster.listNodes();
-
-    assertThat(awaitResult(cluster.client.sendRequest(cluster.getNode(1),
-        new ReplicaRequest.TrustDisk(log.logId(), "alice", "the disk is empty"), TIMEOUT)))
-        .isInstanceOf(StatusResponse.ReplicaReport.class);
-    cluster.runFor(TIMEOUT);
-
-    assertThat(findState()).isEmpty();
   }
 
   /** With 20 uploads, offset 5 is under an index node whose name has a later index. */
