@@ -134,16 +134,23 @@ public final class ArchiveAudit {
     }
   }
 
-  /** The selector may have excluded the partition, and a drill may have ended before its first upload. */
+  /** The selector may have excluded the partition, it may be retired, or a drill may have ended before its upload. */
   private void verifyPresence(Manifest sibling, String name, long logId) {
     try {
       if (reader.listManifests(name).stream().noneMatch(manifest -> manifest.descriptor().logId() == logId)
-          && findRemovedPinSource(sibling).isEmpty()) {
+          && findRemovedPinSource(sibling).isEmpty() && !hasRetiredInstance(name, sibling, logId)) {
         listener.onDamaged(name, new ArchiveException(ArchiveException.Kind.MISSING, reader.getStore().getUri(),
             name + "/", "the archive lacks this partition of instance " + sibling.keys().instance()));
       }
     } catch (ArchiveException e) {
       var _ = e.requireDamage(); // It was reported with that partition.
     }
+  }
+
+  private boolean hasRetiredInstance(String name, Manifest sibling, long logId) {
+    String prefix = sibling.keys().getClusterId() + "-" + logId + "-";
+    return ArchiveReader.awaitResult(reader.getStore().listNames(name + "/", "", Integer.MAX_VALUE)).stream()
+        .filter(instance -> instance.startsWith(prefix)).anyMatch(instance -> ArchiveReader
+            .awaitResult(Retirement.isRetired(reader.getStore(), new ArchiveKeys(name, instance))));
   }
 }

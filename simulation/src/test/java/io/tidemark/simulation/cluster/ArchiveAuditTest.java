@@ -6,11 +6,17 @@ import io.tidemark.archive.ArchiveAudit;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.InstanceSelector;
+import io.tidemark.archive.Retirement;
 import io.tidemark.archive.store.ArchiveException;
+import io.tidemark.simulation.runtime.SimulatedObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which missing objects {@code archive verify} takes for damage. */
 class ArchiveAuditTest extends ArchiveScenario implements ArchiveAudit.Listener {
@@ -69,6 +75,27 @@ class ArchiveAuditTest extends ArchiveScenario implements ArchiveAudit.Listener 
     cluster.getObjectStore().getObjects().put("lost+found/1/manifests/" + ArchiveKeys.formatName(1, 1), new byte[9]);
 
     assertThat(verifyLogs(createSelector())).containsExactly("verified from 0");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAbsentPartitionUnlessItIsRetired(boolean isRetired) {
+    startWithLog(1);
+    awaitResult(cluster.client.getAsyncClient().createLog("events",
+        Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval", "200ms", "max-bytes", "8MiB"),
+        Optional.empty(), 2, TIMEOUT));
+    cluster.runFor(Duration.ofSeconds(5));
+    cluster.getNode(1).kill();
+
+    if (isRetired) {
+      Retirement.retireInstance(createReader(), createReader().selectManifest("events:0", ""));
+    } else {
+      listKeys("events:0/").forEach(cluster.getObjectStore().getObjects()::remove);
+    }
+
+    assertThat(verifyLogs(createSelector()))
+        .containsExactlyElementsOf(isRetired ? List.of("verified from 0", "verified from 0")
+            : List.of("verified from 0", "verified from 0", "damaged"));
   }
 
   private InstanceSelector createSelector() {
