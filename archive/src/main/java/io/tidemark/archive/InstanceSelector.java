@@ -53,6 +53,14 @@ public final class InstanceSelector {
         .toList();
   }
 
+  /** Returns the intact instances of all partitions of {@code logName} that were deleted, whether selected or not. */
+  public List<Manifest> listDeleted(String logName) {
+    return listFirstNames(logName).flatMap(name -> listAllManifests(name).stream()).filter(Manifest::deleted)
+        .flatMap(first -> Stream.concat(Stream.of(first), IntStream.range(1, first.descriptor().partitionCount())
+            .boxed().flatMap(index -> listAllManifests(Partitions.formatName(logName, index)).stream())))
+        .filter(Manifest::deleted).toList();
+  }
+
   /** Returns the instances that a selector names, and whose newest manifest is damaged. */
   public List<ArchiveKeys> listNamedDamaged() {
     reader.listLogNames().forEach(this::listAllManifests);
@@ -112,17 +120,18 @@ public final class InstanceSelector {
   }
 
   /**
-   * Throws unless a selector was given, or {@code sources} are of one site that has not taken its cluster id over from
-   * another. Otherwise a cluster that still runs may share the id of the lost one. A selected site must have one
-   * history of each log.
+   * Throws unless each of {@code sources} is selected by name or site, or all are of one site that has not taken its
+   * cluster id over from another. Otherwise a cluster that still runs may share the id of the lost one. A selected site
+   * must have one history of each log.
    */
   public void requireOneSite(List<Manifest> sources) {
     // A copy that runs on one former host of its original has the same site.
     sources.stream().filter(source -> !isNamed(source) && selectors.contains(getSiteName(source)))
         .collect(Collectors.groupingBy(source -> source.descriptor().logId(), TreeMap::new, Collectors.toList()))
         .values().forEach(same -> requireOne(same.getFirst().keys().logName(), omitReplaced(same), same));
-    if (selectors.isEmpty() && (countSites(sources) > 1
-        || sources.stream().anyMatch(this::isCopyOfOtherSite))) {
+    if (sources.stream().anyMatch(source -> !isNamed(source) && !selectors.contains(getSiteName(source)))
+        && (countSites(sources) > 1
+            || sources.stream().anyMatch(this::isCopyOfOtherSite))) {
       throw new IllegalArgumentException("several sites may have used the cluster id "
           + Names.quote(sources.getFirst().keys().getClusterId())
           + ", so nothing was retired; pass --instance with each site or instance that is lost: "
@@ -206,19 +215,23 @@ public final class InstanceSelector {
   }
 
   /**
-   * Adds the instances with records that a log has replaced by starting again without any entry, as after
-   * {@code log trust-disks} on empty disks. Unlike a restored backup, that is no choice between two histories.
+   * Adds the instances with records that a log has replaced by starting again without any entry, or from a trusted disk
+   * that lacked some. Unlike a restored backup, that is no choice between two histories.
    */
   private List<Manifest> addAbandoned(List<Manifest> candidates, List<Manifest> manifests) {
     if (candidates.stream().anyMatch(this::isNamed)) {
       return candidates;
     }
-    List<ManifestWriter.ManifestId> abandonedIds = manifests.stream().filter(Manifest::isForkWithoutSource)
-        .flatMap(fork -> fork.listReplaced().stream()).toList();
     return manifests.stream().filter(manifest -> candidates.contains(manifest)
-        || abandonedIds.contains(manifest.getId()) && manifest.getRange().endOffset() > manifest.floorOffset()
+        || manifest.getRange().endOffset() > manifest.floorOffset()
+            && manifests.stream().anyMatch(fork -> isAbandonedBy(manifest, fork))
             && manifests.stream().noneMatch(other -> reader.isRestoredFromEnd(other, manifest)))
         .toList();
+  }
+
+  private boolean isAbandonedBy(Manifest manifest, Manifest fork) {
+    return fork.listReplaced().contains(manifest.getId())
+        && (fork.isForkWithoutSource() || fork.beganByTrust() && !reader.isForkedFromEnd(fork, manifest));
   }
 
   private boolean isReplaced(Manifest manifest, List<Manifest> others) {

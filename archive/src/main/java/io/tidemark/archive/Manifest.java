@@ -108,6 +108,10 @@ public record Manifest(ArchiveKeys keys, LogDescriptor descriptor, List<ArchiveR
         && writer.filter(known -> known.pinKey().isEmpty()).isPresent();
   }
 
+  public boolean beganByTrust() {
+    return writer.filter(ManifestWriter::beganByTrust).isPresent();
+  }
+
   public List<ManifestWriter.ManifestId> listReplaced() {
     return writer.map(ManifestWriter::replaced).orElse(List.of());
   }

@@ -16,10 +16,17 @@ import java.util.concurrent.CompletableFuture;
  * @param hostIdsByNodeId those of the voters, as far as they were known
  * @param pinKey the pin on the instance from which this one was forked, or empty
  * @param replaced the manifests of the log's other instances that the same hosts wrote earlier
+ * @param beganByTrust whether the instance began after a disk was trusted, so that it may lack confirmed records
  */
 public record ManifestWriter(long generationId, Map<Integer, Long> hostIdsByNodeId, String pinKey,
-    List<ManifestId> replaced) {
+    List<ManifestId> replaced, boolean beganByTrust) {
   private static final Codec<ManifestWriter> CODEC = Codec.of(ManifestWriter.class);
+
+  /** Creates the writer of an instance that began without a trusted disk. */
+  public ManifestWriter(long generationId, Map<Integer, Long> hostIdsByNodeId, String pinKey,
+      List<ManifestId> replaced) {
+    this(generationId, hostIdsByNodeId, pinKey, replaced, false);
+  }
 
   /** Identifies one manifest, so that a statement about it ends when its instance stores another. */
   public record ManifestId(String instance, long lastIndex, long timeMillis) {}

@@ -20,6 +20,7 @@ import io.tidemark.client.TidemarkException;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
@@ -254,16 +255,31 @@ public final class RestoreCommands {
               computeEndOffset(candidates.stream().flatMap(selector::streamPartitions).toList()));
           printClosedLog(name, candidates.stream().allMatch(Manifest::deleted));
         } else {
-          logs.add(selector.selectPartitions(name));
+          List<Manifest> partitions = selector.selectPartitions(name);
+          reserveDeletedOffsets(client, name, selector.listDeleted(name), partitions);
+          logs.add(partitions);
         }
       }));
       return logs;
     }
 
+    /** After {@code log restore --to}, a log can end below a deleted one, whose offsets its name must not reuse. */
+    private static void reserveDeletedOffsets(TidemarkClient client, String name, List<Manifest> deleted,
+        List<Manifest> partitions) {
+      if (getHighestEndOffset(deleted) > getHighestEndOffset(partitions)
+          && client.getAdmin().describeCluster().formatVersion() >= FormatVersion.V4) {
+        client.getAdmin().reserveOffsets(name, getHighestEndOffset(deleted));
+      }
+    }
+
+    private static long getHighestEndOffset(List<Manifest> manifests) {
+      return manifests.stream().mapToLong(manifest -> manifest.getRange().endOffset()).max().orElse(0);
+    }
+
     /** The end of a log that went on without its archive is unknown, like that of one whose replicas are all lost. */
     private static long computeEndOffset(List<Manifest> closed) {
-      long endOffset = closed.stream().mapToLong(manifest -> manifest.getRange().endOffset()).max().orElseThrow();
-      return endOffset + (closed.stream().allMatch(Manifest::deleted) ? 0 : Catalog.LOST_RECORD_COUNT);
+      return getHighestEndOffset(closed)
+          + (closed.stream().allMatch(Manifest::deleted) ? 0 : Catalog.LOST_RECORD_COUNT);
     }
 
     private void printClosedLog(String name, boolean isDeleted) {

@@ -110,6 +110,9 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
 
   Response recordTrustedDisk(PolicyCommand.RecordTrustedDisk command) {
     addDecision(Decision.Type.DISK_TRUSTED, "node " + command.nodeId(), validateText("reason", command.reason()));
+    if (data.formatVersion >= FormatVersion.V4 && data.archive.isPresent()) {
+      data.lastTrustIndex = entry.index();
+    }
     return Response.DONE;
   }
 

@@ -47,7 +47,7 @@ final class RetentionData {
       long extraUploadBytes, boolean unusedFlag, long epochBase, Optional<ArchiveState> archive,
       Optional<PendingRestore> pendingRestore, ConsumerDeclarations.Image declarations,
       Optional<KafkaReads.Image> kafkaReads, List<Long> formerLogIds, List<ArchiveEndMark> endMarks,
-      Optional<ForgottenNames.Image> forgottenNames) {}
+      Optional<ForgottenNames.Image> forgottenNames, long lastTrustIndex) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -73,6 +73,8 @@ final class RetentionData {
   long generationId;
   /** Added to an entry index, which a restore repeats, for a consumer's epoch. Grows with each generation. */
   long epochBase;
+  /** The index of the last entry that recorded a trusted disk of an archived log; 0 before format 4. */
+  long lastTrustIndex;
   long floorOffset;
   Budget budget;
   long fencingToken;
@@ -104,6 +106,7 @@ final class RetentionData {
     formatVersion = FormatVersion.fromField(image.formatVersion());
     generationId = image.generationId();
     epochBase = image.epochBase();
+    lastTrustIndex = image.lastTrustIndex();
     unregisteredNames = new LinkedHashSet<>(image.unregisteredNames());
     restoredEndOffsetsByName = new TreeMap<>(image.restoredEndOffsetsByName());
     abortedUploadIds = new LinkedHashSet<>(image.abortedUploadIds());
@@ -133,7 +136,7 @@ final class RetentionData {
             Optional.of(ArchiveState.createEmpty(0, descriptor.firstOffset()))
                 .filter(_ -> !descriptor.initialSettings().archiveUri().isEmpty()),
             Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty(), List.of(), List.of(),
-            Optional.empty()));
+            Optional.empty(), 0));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -151,7 +154,7 @@ final class RetentionData {
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
         new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore,
         declarations.createImage(), kafkaReads.createImage(), formerLogIds, List.copyOf(endMarks),
-        forgottenNames.createImage());
+        forgottenNames.createImage(), lastTrustIndex);
     return () -> CODEC.encode(image);
   }
 

@@ -227,6 +227,10 @@ public final class RetentionState {
     return data.generationId;
   }
 
+  public long getLastTrustIndex() {
+    return data.lastTrustIndex;
+  }
+
   public Floor getFloor() {
     return new Floor(data.floorOffset);
   }

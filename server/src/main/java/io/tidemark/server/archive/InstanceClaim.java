@@ -51,6 +51,7 @@ final class InstanceClaim {
   private final Consumer<Failure> onFailure;
   private final VoterHosts hosts;
   private List<ManifestWriter.ManifestId> replaced = List.of();
+  private boolean beganByTrust;
   private boolean hasManifest;
   private long storedIndex;
 
@@ -76,6 +77,7 @@ final class InstanceClaim {
             forkInstance("it is retired");
           } else {
             hasManifest = false;
+            beganByTrust = getLastTrustIndex() > getState().archived().index();
             requireCurrentStore(0, () -> inspectOtherInstances(!getState().pinKey().isEmpty()));
           }
         }, onFailure)), this::checkManifestTerm);
@@ -107,7 +109,8 @@ final class InstanceClaim {
   Optional<ManifestWriter> describeWriter() {
     var _ = hosts.queryVoters();
     return hasFormat4()
-        ? Optional.of(new ManifestWriter(getGenerationId(), hosts.getIdsByNodeId(), getState().pinKey(), replaced))
+        ? Optional.of(new ManifestWriter(getGenerationId(), hosts.getIdsByNodeId(), getState().pinKey(), replaced,
+            beganByTrust))
         : Optional.empty();
   }
 
@@ -191,6 +194,7 @@ final class InstanceClaim {
   private void continueAfter(Manifest newest, boolean inspectsOthers) {
     newest.writer().ifPresent(hosts::inheritIds);
     replaced = newest.listReplaced();
+    beganByTrust = newest.beganByTrust();
     if (inspectsOthers) {
       inspectOtherInstances(false);
     } else {
@@ -225,6 +229,8 @@ final class InstanceClaim {
     if (failure.code() != ErrorCode.CORRUPT_DATA) {
       onFailure.accept(failure);
     } else if (isOwn) {
+      // The damaged manifest no longer shows whether the trust preceded the instance.
+      beganByTrust = getLastTrustIndex() > 0;
       inspectOtherInstances(false);
     } else {
       forkInstance(failure.message());
@@ -327,6 +333,10 @@ final class InstanceClaim {
 
   private boolean hasFormat4() {
     return replica.context().nodeDirectory().getClusterFormat() >= FormatVersion.V4;
+  }
+
+  private long getLastTrustIndex() {
+    return replica.getState().getLastTrustIndex();
   }
 
   private long getGenerationId() {

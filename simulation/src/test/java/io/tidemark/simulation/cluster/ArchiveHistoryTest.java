@@ -390,6 +390,10 @@ class ArchiveHistoryTest extends ArchiveScenario {
     new InstanceSelector(createReader(), List.of()).requireOneSite(List.of(lost));
     assertThatThrownBy(() -> new InstanceSelector(createReader(), List.of()).requireOneSite(all))
         .hasMessageContainingAll("--instance", lost.keys().instance(), live.getFirst().keys().instance());
+    String clusterId = lost.keys().getClusterId();
+    new InstanceSelector(createReader(), List.of(clusterId)).requireOneSite(List.of(lost));
+    assertThatThrownBy(() -> new InstanceSelector(createReader(), List.of(clusterId)).requireOneSite(all))
+        .hasMessageContaining("several sites");
     Retirement.retireInstance(createReader(), lost);
     assertThatThrownBy(() -> new InstanceSelector(createReader(), List.of()).requireOneSite(live))
         .hasMessageContaining("--instance");

@@ -7,13 +7,15 @@ import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.core.retention.PendingRestore;
+import io.tidemark.protocol.message.ReplicaRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** An archived log that an operator has started on empty disks, so that only its former instance has the records. */
+/** An archived log that an operator has started on empty or lagging disks. Only its former instance is complete. */
 class LostDisksArchiveTest extends ArchiveScenario {
   @ParameterizedTest
   @CsvSource({"0, false", "3, false", "0, true", "3, true"})
@@ -46,5 +48,38 @@ class LostDisksArchiveTest extends ArchiveScenario {
       appendAndArchive("c", 1);
       assertThat(readArchive("")).containsExactly("a0", "a1", "c0");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDoesNotSelectTheForkOfATrustedLaggingReplica(boolean rebootsAfterFork) {
+    startWithLog(3);
+    appendAndArchive("a", 2);
+    String original = createReader().selectManifest(LOG_NAME, "").keys().instance();
+    cluster.getNode(1).kill();
+    appendAndArchive("b", 2);
+    for (int nodeId : List.of(2, 3)) {
+      cluster.getNode(nodeId).losePower();
+    }
+    List.of(2, 3).forEach(nodeId -> deleteReplicaFiles(cluster.getNode(nodeId)));
+    cluster.getNodes().forEach(SimulatedNode::start);
+    cluster.runFor(Duration.ofSeconds(5));
+    // These calls replace the connections from before the restarts.
+    for (SimulatedNode node : cluster.getNodes()) {
+      var _ = cluster.client.sendRequest(node, new ReplicaRequest.DescribeReplica(log.logId()), TIMEOUT);
+    }
+    cluster.runFor(Duration.ofSeconds(5));
+    trustDisks(log, List.of(1, 2, 3));
+    cluster.runFor(Duration.ofSeconds(5));
+    if (rebootsAfterFork) {
+      rebootAllHosts();
+      appendAndArchive("c", 3);
+    }
+    awaitResult(deleteLog(log));
+
+    assertThat(createReader().listManifests(LOG_NAME)).hasSize(2);
+    assertThatThrownBy(() -> new InstanceSelector(createReader(), List.of()).selectPartitions(LOG_NAME))
+        .hasMessageContainingAll("--instance", original);
+    assertThat(readArchive(original)).containsExactly("a0", "a1", "b0", "b1");
   }
 }
