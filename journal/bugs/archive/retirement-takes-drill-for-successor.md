@@ -11,11 +11,17 @@ had the drill's history: none of 100 records, and the drill's test record.
 the last records of one is known to be a drill, and does not count. Instances that `--instance` names, or that their own
 cluster has continued, are exempt.
 
-**Rejected.** Requiring a successor that has not been cut: the manual's own sequence trims before it retires.
+**Failed attempt.** The first fix told clusters apart by their ids. The same test lost the log again with a replacement that
+had the id of the lost cluster, or of the drill. Clusters are now told apart by the UUID in their manifests. A fork
+continues its source only on a common host, since a rehearsed disk backup has its original's UUID.
 
-**Cost.** A site whose logs were restored into different clusters is retired with `--instance`.
+**Rejected.** Telling successors apart by site: a large cluster has several. Requiring a successor that has not been cut:
+the manual's own sequence trims before it retires.
 
-**Limit.** If no log has grown since a drill, and nothing else was restored, the archive cannot tell that drill from the
-successor. Nor can it if both have the same cluster id.
+**Cost.** A site whose logs were restored into different clusters is retired with `--instance`. So is one whose replacement
+restored some logs before its upgrade from 0.3.0 and has not uploaded to all since.
+
+**Limit.** If no log that a drill restored has grown, and no other cluster has restored any, the archive cannot tell that drill
+from the successor. Nor can it if both have the same cluster id and run release 0.3.0, whose manifests have no UUID.
 
 **Test.** `ArchiveDrillTest`.

@@ -6,14 +6,16 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 
 /**
  * An operator's statement that an instance will never run again. The only log that was restored from it then deletes
@@ -115,7 +117,8 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
 
   /** Returns whether a log that is not deleted began with all records of {@code source}. Blocks. */
   public static boolean hasCompleteSuccessor(ArchiveReader reader, Manifest source) {
-    return findCompletenessByClusterId(reader, source).containsValue(true);
+    return listExistingLogs(reader, source).stream()
+        .anyMatch(other -> reader.isRestoredFromEnd(other, source) || reader.isForkedFromEnd(other, source));
   }
 
   /**
@@ -124,44 +127,64 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
    * known to be a drill, and does not count. A source that its own cluster has continued needs no other. Blocks.
    */
   public static void requireCommonSuccessor(ArchiveReader reader, List<Manifest> sources) {
-    Map<ArchiveKeys, Map<String, Boolean>> successorsBySource = new LinkedHashMap<>();
-    Map<String, Boolean> completenessByClusterId = new TreeMap<>();
+    Map<ArchiveKeys, Set<String>> successorsBySource = new LinkedHashMap<>();
+    Set<String> candidates = new TreeSet<>();
+    Set<String> drills = new HashSet<>();
     for (Manifest source : sources) {
-      Map<String, Boolean> successors = findCompletenessByClusterId(reader, source);
-      if (!successors.getOrDefault(source.keys().getClusterId(), false)) {
-        successorsBySource.put(source.keys(), successors);
-        successors.forEach((id, isComplete) -> completenessByClusterId.merge(id, isComplete, Boolean::logicalAnd));
+      List<Manifest> others = listExistingLogs(reader, source);
+      Map<String, Boolean> successors = new TreeMap<>();
+      others.stream()
+          .filter(other -> reader.findRestorePoint(other).filter(point -> point.source().equals(source.keys()))
+              .isPresent())
+          .forEach(other -> successors.merge(describeCluster(other), reader.isRestoredFromEnd(other, source),
+              Boolean::logicalOr));
+      successors.entrySet().stream().filter(entry -> !entry.getValue()).map(Map.Entry::getKey).forEach(drills::add);
+      if (others.stream().noneMatch(other -> isContinuedByOwnCluster(reader, source, other))) {
+        successorsBySource.put(source.keys(), successors.keySet());
+        candidates.addAll(successors.keySet());
       }
     }
+    candidates.removeAll(drills);
     String remedy = ", so nothing was retired; restore the remaining logs, retire the drills first, or pass --instance "
         + "with each instance to retire";
-    if (!successorsBySource.isEmpty() && !completenessByClusterId.containsValue(true)) {
+    if (!successorsBySource.isEmpty() && candidates.isEmpty()) {
       throw new IllegalArgumentException("no one cluster has restored all of these logs up to their ends" + remedy);
     }
-    completenessByClusterId.values().removeIf(isComplete -> !isComplete);
-    completenessByClusterId.keySet().forEach(clusterId -> successorsBySource.forEach((source, successors) -> {
-      if (!successors.containsKey(clusterId)) {
-        throw new IllegalArgumentException("cluster " + Names.quote(clusterId) + " has restored other logs, but "
-            + "instance " + source.instance() + " of log " + Names.quote(source.logName()) + " was restored only by "
-            + successors.keySet().stream().map(Names::quote).collect(Collectors.joining(", "))
-            + ", which may be a drill" + remedy);
+    candidates.forEach(cluster -> successorsBySource.forEach((source, successors) -> {
+      if (!successors.contains(cluster)) {
+        throw new IllegalArgumentException("cluster " + cluster + " has restored other logs, but instance "
+            + source.instance() + " of log " + Names.quote(source.logName()) + " was restored only by "
+            + String.join(", ", successors) + ", which may be a drill" + remedy);
       }
     }));
   }
 
-  /** Returns, for each cluster with a successor that is not deleted, whether one began with all of the records. */
-  private static Map<String, Boolean> findCompletenessByClusterId(ArchiveReader reader, Manifest source) {
-    Map<String, Boolean> completenessByClusterId = new TreeMap<>();
-    for (Manifest other : reader.listManifests(source.keys().logName(), (_, _) -> {})) {
-      if (!other.deleted()) {
-        boolean isComplete = reader.isRestoredFromEnd(other, source) || reader.isForkedFromEnd(other, source);
-        if (isComplete || reader.findRestorePoint(other).filter(point -> point.source().equals(source.keys()))
-            .isPresent()) {
-          completenessByClusterId.merge(other.keys().getClusterId(), isComplete, Boolean::logicalOr);
-        }
-      }
+  /** Identifies the cluster that wrote {@code manifest}. Clusters that share an id differ in their UUIDs. */
+  private static String describeCluster(Manifest manifest) {
+    String uuid = manifest.access().clusterUuid();
+    return Names.quote(manifest.keys().getClusterId()) + (uuid.isEmpty() ? "" : " (UUID " + uuid + ")");
+  }
+
+  /**
+   * Returns whether the cluster of {@code source} began {@code other} with all of its records. A rehearsed disk backup
+   * has the UUID of its original, so a fork needs a common host, as does a source whose manifest has no UUID.
+   */
+  private static boolean isContinuedByOwnCluster(ArchiveReader reader, Manifest source, Manifest other) {
+    if (!other.keys().getClusterId().equals(source.keys().getClusterId())) {
+      return false;
     }
-    return completenessByClusterId;
+    boolean hasCommonHost = other.writer().stream().flatMap(writer -> writer.hostIdsByNodeId().values().stream())
+        .anyMatch(source::isOfHost);
+    String uuid = source.access().clusterUuid();
+    boolean isSameCluster = uuid.isEmpty() ? hasCommonHost : uuid.equals(other.access().clusterUuid());
+    return isSameCluster
+        && (reader.isRestoredFromEnd(other, source) || hasCommonHost && reader.isForkedFromEnd(other, source));
+  }
+
+  /** Returns the intact instances of the log name of {@code source} that are not deleted. */
+  private static List<Manifest> listExistingLogs(ArchiveReader reader, Manifest source) {
+    return reader.listManifests(source.keys().logName(), (_, _) -> {}).stream().filter(other -> !other.deleted())
+        .toList();
   }
 
   /**

@@ -3,9 +3,11 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveRestore;
+import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
 import io.tidemark.core.log.LogDescriptor;
@@ -35,7 +37,7 @@ class ArchiveDrillTest extends ArchiveScenario {
     copies.removeFirst().kill();
     Manifest drill = createReader().listManifests(LOG_NAME).stream()
         .filter(manifest -> !manifest.keys().equals(original.keys())).findFirst().orElseThrow();
-    putManifest(drill, drill.keys(), 5);
+    putManifest(drill, drill.keys(), 5, drill.access());
     Retirement.retireInstance(createReader(), original);
 
     restoreDisksAndReboot();
@@ -101,6 +103,38 @@ class ArchiveDrillTest extends ArchiveScenario {
     assertThatCode(() -> Retirement.requireCommonSuccessor(createReader(), sources)).doesNotThrowAnyException();
   }
 
+  @Test
+  void retirementIsRefusedIfTheSuccessorHasTheIdOfTheLostClusterAndLacksALog() {
+    List<Manifest> sources = archiveAndDeleteLogs();
+    verifyRefusalUntilAllAreRestored(sources, sources.getFirst().keys().getClusterId());
+  }
+
+  @Test
+  void retirementIsRefusedIfTheSuccessorHasTheIdOfTheDrillAndLacksALog() {
+    verifyRefusalUntilAllAreRestored(archiveAndDeleteLogs(), "drill");
+  }
+
+  /** A known issue: the archive is the same as if the drill were the successor. */
+  @Test
+  void expectedToFailRetirementIsRefusedIfOnlyADrillHasRestoredTheLogsAndNoneHasGrown() {
+    List<Manifest> sources = archiveAndDeleteLogs();
+    sources.forEach(source -> restoreAs("drill", source, Long.MAX_VALUE));
+
+    Throwable refusal = catchThrowable(() -> Retirement.requireCommonSuccessor(createReader(), sources));
+    assertThat(refusal).as("the refusal, which a fix of the known issue adds").isNull();
+  }
+
+  private void verifyRefusalUntilAllAreRestored(List<Manifest> sources, String successorId) {
+    restoreAs("drill", sources.getFirst(), 1);
+    restoreAs("drill", sources.getLast(), Long.MAX_VALUE);
+    restoreAs(successorId, "new-uuid", sources.getFirst(), Long.MAX_VALUE);
+    assertThatThrownBy(() -> Retirement.requireCommonSuccessor(createReader(), sources))
+        .hasMessageContainingAll("new-uuid", "'refunds'", "'drill'");
+
+    restoreAs(successorId, "new-uuid", sources.getLast(), Long.MAX_VALUE);
+    assertThatCode(() -> Retirement.requireCommonSuccessor(createReader(), sources)).doesNotThrowAnyException();
+  }
+
   /** Returns the manifests of {@code orders} and {@code refunds}, which have two records each. */
   private List<Manifest> archiveAndDeleteLogs() {
     startWithLog(1);
@@ -114,8 +148,13 @@ class ArchiveDrillTest extends ArchiveScenario {
     }).toList();
   }
 
-  /** The simulator has one cluster id, so the restored log's manifest is copied to an instance of {@code clusterId}. */
   private void restoreAs(String clusterId, Manifest source, long toOffset) {
+    restoreAs(clusterId, source.keys().isOfCluster(clusterId) ? source.access().clusterUuid() : clusterId + "-uuid",
+        source, toOffset);
+  }
+
+  /** The simulator has one cluster id, so the restored log's manifest is copied to an instance of {@code clusterId}. */
+  private void restoreAs(String clusterId, String clusterUuid, Manifest source, long toOffset) {
     String logName = source.keys().logName();
     ArchiveRestore restore = ArchiveRestore.prepareRestore(createReader(), source.keys(),
         new ArchiveRestore.Target(toOffset, false), new PendingRestore("operator", "test"), Map.of(), ++restoreCount,
@@ -126,12 +165,13 @@ class ArchiveDrillTest extends ArchiveScenario {
     Manifest manifest = createReader()
         .findManifest(ArchiveKeys.create(logName, source.keys().getClusterId(), restored.logId(), 0)).orElseThrow();
     awaitResult(deleteLog(restored));
-    putManifest(manifest, ArchiveKeys.create(logName, clusterId, restored.logId(), 0), manifest.floorOffset());
+    putManifest(manifest, ArchiveKeys.create(logName, clusterId, restored.logId(), 0), manifest.floorOffset(),
+        new ArchivedAccess(List.of(), List.of(), List.of(), clusterUuid, 0, 0));
   }
 
-  private void putManifest(Manifest manifest, ArchiveKeys keys, long floorOffset) {
+  private void putManifest(Manifest manifest, ArchiveKeys keys, long floorOffset, ArchivedAccess access) {
     new Manifest(keys, manifest.descriptor(), manifest.roots(), floorOffset, manifest.snapshotIds(),
-        manifest.timeMillis(), manifest.access(), false, manifest.writer())
+        manifest.timeMillis(), access, false, manifest.writer())
         .putManifest(cluster.getObjectStore().getDirectView(), ArchiveKeys.formatName(1L << 60, 1)).join();
   }
 }
