@@ -11,7 +11,7 @@ It also gave the archived rights on a log that had taken the name of the restore
 overlaps it, or if the history no longer reaches back to that restore. The archive records the omitted grants by the id of the restored log.
 A prefix that `cluster restore` confirms matches later logs too, as every prefix does.
 
-Rights that no restore has omitted are not compared: a refused `log restore` revokes its own grants, and its repetition must get them again.
+Rights that no restore had omitted were not compared until [a later fix](cluster-restore-undoes-limited-revocation.md).
 
 **Cost.** Up to 1,024 entries in the rights and in each `AccessList`. One object per restored log with omitted grants. If the command is killed
 just after it has created a log, the grants that name that log must be given by hand.

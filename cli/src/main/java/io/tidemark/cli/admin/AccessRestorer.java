@@ -21,8 +21,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -148,31 +148,53 @@ final class AccessRestorer {
   }
 
   /**
-   * Restores the grants on one log, each limited to that log, unless the cluster has the grant itself. They precede
-   * {@code createLog}, because a restore cannot be repeated once the log exists, and are revoked if it is refused.
+   * Restores the grants on one log, each limited to that log, unless the cluster has the grant itself. The argument of
+   * {@code createLog} adds them, and must run just before the request for the log, because a restore cannot be
+   * repeated once the log exists. They are rolled back if the request is refused.
    */
-  void restoreLogAccess(Manifest manifest, Supplier<Response.LogLocation> createLog) {
+  void restoreLogAccess(Manifest manifest, Function<Runnable, Response.LogLocation> createLog) {
     AccessRestore.Selection selection = selectAccess(List.of(manifest));
     if (selection.archived().grants().isEmpty()) {
-      var _ = createLog.get();
+      var _ = createLog.apply(() -> {});
       return;
     }
     printTime(selection);
     String logName = Partitions.getLogName(manifest.keys().logName());
     UnaryOperator<Grant> limitToLog = grant -> limitGrant(grant, logName);
-    List<Grant> added = restoreGrants(selection, admin.listAccess(), restore.listRestoredAccess(), limitToLog);
+    List<Grant> added = new ArrayList<>();
     Response.LogLocation log;
     try {
-      log = createLog.get();
+      log = createLog.apply(
+          () -> added.addAll(restoreGrants(selection, admin.listAccess(), restore.listRestoredAccess(), limitToLog)));
     } catch (RuntimeException e) {
-      if (RestoreCommands.isRefusal(e)) {
-        added.forEach(admin::removeGrant);
-        added.forEach(grant -> printOmission(describeGrant(grant), "the log was not restored"));
+      if (RestoreCommands.isRefusal(e) && !added.isEmpty()) {
+        rollBackGrants(added);
       }
       throw e;
     }
     restore.recordRestoredAccess(limitAccess(selection.current(), logName));
     recordLogOmission(selection.getUnconfirmed(), log);
+  }
+
+  private void rollBackGrants(List<Grant> added) {
+    added.forEach(admin::removeGrant);
+    added.forEach(grant -> printOmission(describeGrant(grant), "the log was not restored"));
+    getRevocations(admin.listAccess()).grants().stream().filter(revoked -> added.contains(revoked.grant()))
+        .forEach(restore::recordRollback);
+  }
+
+  /** Returns the grants that the cluster has revoked, except by a rollback, and has not granted again. */
+  private List<Grant> listRevokedGrants(AccessList existing, Set<Grant> earlierGrants) {
+    Revocations revocations = getRevocations(existing);
+    Set<Revocations.RevokedGrant> rollbacks = Set.copyOf(restore.listRollbacks());
+    List<Grant> revoked = new ArrayList<>(revocations.grants().stream().filter(entry -> !rollbacks.contains(entry))
+        .map(Revocations.RevokedGrant::grant).toList());
+    if (revocations.fromOffset() > 0) {
+      // The history is incomplete, but a restored grant that the cluster lacks was revoked too.
+      revoked.addAll(omitGranted(List.copyOf(earlierGrants)));
+    }
+    revoked.removeAll(Set.copyOf(existing.grants()));
+    return revoked;
   }
 
   private AccessRestore.Selection selectAccess(List<Manifest> manifests) {
@@ -188,15 +210,14 @@ final class AccessRestorer {
     Set<Grant> currentGrants = Set.copyOf(selection.current().grants());
     Set<Grant> earlierGrants = earlier.stream().flatMap(access -> access.grants().stream()).collect(Collectors.toSet());
     Revocations revocations = getRevocations(existing);
+    List<Grant> revokedGrants = listRevokedGrants(existing, earlierGrants);
     List<Grant> added = new ArrayList<>();
     for (Grant archived : selection.archived().grants()) {
       Grant grant = limitGrant.apply(archived);
       if (existingGrants.contains(archived) || existingGrants.contains(grant)) {
         continue;
       }
-      Optional<String> conflict = findConflict(revocations,
-          revocations.grants().stream()
-              .anyMatch(revoked -> revoked.overlapsGrant(grant) && !existingGrants.contains(revoked)),
+      Optional<String> conflict = findConflict(revocations, revokedGrants.stream().anyMatch(grant::overlapsGrant),
           omitted -> omitted.grants().stream().anyMatch(grant::overlapsGrant));
       if (!currentGrants.contains(archived)) {
         printOmission(describeGrant(archived),
@@ -256,14 +277,17 @@ final class AccessRestorer {
   }
 
   /**
-   * Returns why a right that an earlier restore omitted must stay omitted. The operator may have granted it since,
-   * which no record in the archive shows.
+   * Returns why a right must be omitted. If an earlier restore omitted it, the operator may have granted and revoked it
+   * since, which only a complete history of revocations shows.
    */
   private Optional<String> findConflict(Revocations revocations, boolean isRevoked,
       Predicate<ArchivedAccess> containsRight) {
-    return omissions.stream().filter(omission -> isRevoked || omission.metadataOffset() < revocations.fromOffset())
+    if (isRevoked) {
+      return Optional.of(REVOKED);
+    }
+    return omissions.stream().filter(omission -> omission.metadataOffset() < revocations.fromOffset())
         .filter(omission -> containsRight.test(omission.access())).findAny()
-        .map(_ -> isRevoked ? REVOKED : REVOCATIONS_UNKNOWN);
+        .map(_ -> REVOCATIONS_UNKNOWN);
   }
 
   private static Revocations getRevocations(AccessList access) {

@@ -74,9 +74,12 @@ public final class RestoreCommands {
         + "they were still valid, and those that earlier restores into this cluster omitted for that reason.")
     boolean confirmsRights;
 
-    /** Returns the location of the log, or of its first partition. */
+    /**
+     * Returns the location of the log, or of its first partition. Runs {@code beforeRequest} after it has written to
+     * the archive, and before it requests the log.
+     */
     final Response.LogLocation restoreLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
-        ArchiveRestore.Target target) {
+        ArchiveRestore.Target target, Runnable beforeRequest) {
       Map<String, String> changes = parseAssignments(assignments);
       if (changes.containsKey("archive-uri") || changes.containsKey("archive-origin")) {
         throw createUsageError("--set cannot change archive-uri or archive-origin of a restored log");
@@ -91,7 +94,8 @@ public final class RestoreCommands {
       }
       List<ArchiveRestore> restores = new ArrayList<>();
       Response.LogLocation log =
-          createLog(client, reader, manifests, target, new PendingRestore(actor, reason), changes, restores);
+          createLog(client, reader, manifests, target, new PendingRestore(actor, reason), changes, restores,
+              beforeRequest);
       for (int index = 0; index < restores.size(); index++) {
         printRestore(manifests.get(index).keys(), restores.get(index));
       }
@@ -104,7 +108,7 @@ public final class RestoreCommands {
      */
     private static Response.LogLocation createLog(TidemarkClient client, ArchiveReader reader, List<Manifest> manifests,
         ArchiveRestore.Target target, PendingRestore request, Map<String, String> settings,
-        List<ArchiveRestore> restores) {
+        List<ArchiveRestore> restores, Runnable beforeRequest) {
       LogDescriptor descriptor = manifests.getFirst().descriptor();
       String logName = Partitions.getLogName(descriptor.name());
       long attemptId = RANDOM.nextLong();
@@ -117,6 +121,7 @@ public final class RestoreCommands {
         (descriptor.partitionCount() == 0
             ? restores.getFirst().settings()
             : ArchiveRestore.combinePartitions(reader, logName, restores, attemptId)).forEach(settings::putIfAbsent);
+        beforeRequest.run();
         isRequested = true;
         return descriptor.partitionCount() == 0
             ? client.getAdmin().createLog(logName, settings, descriptor.firstOffset())
@@ -190,7 +195,7 @@ public final class RestoreCommands {
         List<Manifest> manifests =
             archive.createSelector(reader).selectPartitions(Names.requireValidLogName("log name", logName));
         access.restoreLogAccess(manifests.getFirst(),
-            () -> restoreLog(client, reader, manifests, new ArchiveRestore.Target(toOffset, force)));
+            addGrants -> restoreLog(client, reader, manifests, new ArchiveRestore.Target(toOffset, force), addGrants));
       });
     }
   }
@@ -210,7 +215,7 @@ public final class RestoreCommands {
         for (List<Manifest> manifests : logs) {
           damagedLogs.runForLog(Partitions.getLogName(manifests.getFirst().keys().logName()),
               () -> access.recordLogOmission(unconfirmed,
-                  restoreLog(client, reader, manifests, ArchiveRestore.Target.END)));
+                  restoreLog(client, reader, manifests, ArchiveRestore.Target.END, () -> {})));
         }
         damagedLogs.requireNone();
       });

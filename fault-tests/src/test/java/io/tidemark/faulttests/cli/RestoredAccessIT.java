@@ -64,6 +64,39 @@ class RestoredAccessIT {
     }
   }
 
+  @Test
+  void omitsGrantsThatOverlapRevocationsButNotRollbacks(@TempDir Path directory) throws IOException {
+    String uri = directory.toUri().toString();
+    String options =
+        "--tls --nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort();
+    try (var original = new TestCluster(options); var stores = new ObjectStores(new S3Options("", "", "", ""))) {
+      var reader = new ArchiveReader(stores.openStore(uri));
+      for (String grant : List.of("former read orders.*", "kept read orders.*", "manual read orders.us")) {
+        original.runCommand("access grant " + grant).expectSuccess();
+      }
+      for (String logName : List.of("orders.eu", "orders.us")) {
+        original.runCommand("log create", logName, "--set", "archive-interval=100ms", "--set", "archive-uri=" + uri)
+            .expectSuccess();
+        ArchiveIT.waitUntil(() -> !reader.listManifests(logName).isEmpty());
+      }
+    }
+
+    try (var restored = new TestCluster(options)) {
+      restored.runCommand("log restore orders.eu --reason fire --uri", uri).expectSuccess();
+      restored.runCommand("access revoke former read orders.eu").expectSuccess();
+      assertThat(restored.runCommand("log restore orders.us --set max-bytes=900000GiB --reason fire --uri", uri)
+          .exitStatus()).isNotZero();
+      assertThat(listGrants(restored)).containsExactly("kept orders.eu");
+      // The rollback has removed the same grant, at a lower offset.
+      restored.runCommand("access grant manual read orders.us").expectSuccess();
+      restored.runCommand("access revoke manual read orders.us").expectSuccess();
+
+      restored.runCommand("cluster restore --reason fire --uri", uri).expectSuccess();
+      assertThat(listGrants(restored)).containsExactly("kept orders.*", "kept orders.eu");
+      assertThat(directory.resolve("@rolled-back-access")).isNotEmptyDirectory();
+    }
+  }
+
   /** Only the last upload verifies a grant in an archive of release 0.3.0, and that of "orders" shows none. */
   @Test
   void confirmationUndoesNoRevocationOrDeletionSinceTheRestore(@TempDir Path directory) throws IOException {

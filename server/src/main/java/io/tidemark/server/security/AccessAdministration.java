@@ -183,14 +183,15 @@ final class AccessAdministration {
     List<String> managedPatterns = grants.stream()
         .filter(grant -> grant.user().equals(identity.name()) && grant.right() == Right.ADMIN).map(Grant::logPattern)
         .filter(pattern -> security.checkAccess(identity, Permission.of(Right.ADMIN, pattern)).isEmpty()).toList();
-    List<Grant> managed = new ArrayList<>();
-    for (Grant revoked : all.grants()) {
+    List<Revocations.RevokedGrant> managed = new ArrayList<>();
+    for (Revocations.RevokedGrant entry : all.grants()) {
+      Grant revoked = entry.grant();
       if (managedPatterns.stream().anyMatch(pattern -> Grant.matchesPattern(pattern, revoked.logPattern()))) {
-        managed.add(revoked);
+        managed.add(entry);
       } else {
         managedPatterns.stream().filter(pattern -> Grant.matchesPattern(revoked.logPattern(), pattern))
-            .forEach(
-                pattern -> managed.add(new Grant(revoked.user(), revoked.right(), pattern, revoked.consumerPattern())));
+            .map(pattern -> new Grant(revoked.user(), revoked.right(), pattern, revoked.consumerPattern()))
+            .forEach(limited -> managed.add(new Revocations.RevokedGrant(limited, entry.offset())));
       }
     }
     return new Revocations(all.fromOffset(), all.nextOffset(), managed, List.of());

@@ -31,11 +31,11 @@ final class RevocationHistory {
   }
 
   Revocations listRevocations(long nextOffset) {
-    List<Grant> grants = new ArrayList<>();
+    List<Revocations.RevokedGrant> grants = new ArrayList<>();
     List<String> tokenIds = new ArrayList<>();
     for (AccessChange change : offsets.keySet()) {
       if (change instanceof AccessChange.RemoveGrant(Grant grant)) {
-        grants.add(grant);
+        grants.add(new Revocations.RevokedGrant(grant, offsets.get(change)));
       } else if (change instanceof AccessChange.RemoveToken(String tokenId)) {
         tokenIds.add(tokenId);
       }

@@ -307,7 +307,8 @@ class StaleRightsTest implements MetadataPort, Connection {
 
     var list = (AccessList) sendRequest(Identity.ofUser("owner"), new AccessRequest.ListAccess());
 
-    assertThat(list.revocations().orElseThrow().grants()).containsExactly(new Grant("former", Right.READ, "orders"));
+    assertThat(list.revocations().orElseThrow().grants()).extracting(revoked -> revoked.grant())
+        .containsExactly(new Grant("former", Right.READ, "orders"));
     assertThat(list.revocations().orElseThrow().tokenIds()).isEmpty();
   }
 

@@ -1,0 +1,14 @@
+# A refused `log restore` counted as a revocation
+
+**Found by** an independent model-run test of the archive. It was a regression of [this fix](confirmation-repeats-revoked-grant.md).
+
+**How it showed.** After a `log restore --confirm-rights` that was refused for lack of space, `cluster restore --confirm-rights` omitted a valid grant as revoked.
+
+**Cause.** The refused command removes the grants that it has added, and the cluster records that like any revocation.
+
+**Fix.** `AccessList` states the offset of each revoked grant. The command records its rollbacks in the archive by grant and offset, and restores
+ignore exactly those. It adds the grants only after it has written its pins, so an unwritable archive causes no rollback.
+
+**Limit.** If the command is killed between the rollback and its record, a later restore omits the grant, and prints that.
+
+**Test.** `RestoredAccessIT.omitsGrantsThatOverlapRevocationsButNotRollbacks`.
