@@ -72,9 +72,8 @@ final class ClaimedTopic {
   private boolean isProvenRetry;
   /** The number of Metadata requests when a possibly abandoned request was first refused. */
   private long refusalMetadataCount = Long.MAX_VALUE;
-  /** The partition of the last probe, and the number of Metadata requests once the client has got that. */
-  private int probedIndex = -1;
-  private long probeMetadataCount = -1;
+  /** Whether the producer was seen to use keys. With a cached probe, kafkajs can store a send with keys twice. */
+  private volatile boolean usesKeys;
 
   ClaimedTopic(Caller caller, String name, long producerId) {
     this.caller = caller;
@@ -93,6 +92,12 @@ final class ClaimedTopic {
 
   void recordStoredBatch(int index, BatchSummary batch) {
     storedBatchesByIndex.put(index, batch);
+  }
+
+  void recordKeys(BatchSummary batch) {
+    if (batch.keylessCount() < batch.recordCount()) {
+      usesKeys = true;
+    }
   }
 
   void requireCheck() {
@@ -160,7 +165,7 @@ final class ClaimedTopic {
                 ? Failure.of(ErrorCode.REPLICA_UNAVAILABLE,
                     "log '" + log.name() + "' has replaced the claim on producer " + producerId + "; retry the request")
                 : response);
-    return Futures.chainResponse(confirmation,
+    return Futures.chainResponse(confirmation.thenCompose(response -> scanForKeys(log, response)),
         SessionResponse.ProducerDescribed.class, producer -> producer.baseOffsets().isEmpty()
             ? addExpiredBatch(index, log.logId(), producer.maxTimestamp(), lastBatches)
             : scanLocalBatch(log, producer.baseOffsets().getLast(), (batch, _, _) -> {
@@ -179,6 +184,17 @@ final class ClaimedTopic {
               }
               return response;
             }));
+  }
+
+  /** Looks for keys in the last batches of a described producer, and completes with {@code response}. */
+  private CompletableFuture<Response> scanForKeys(Response.LogLocation log, Response response) {
+    if (usesKeys || !(response instanceof SessionResponse.ProducerDescribed producer)) {
+      return CompletableFuture.completedFuture(response);
+    }
+    return Futures.mapAll(producer.baseOffsets(), offset -> scanLocalBatch(log, offset, (batch, _, _) -> {
+      recordKeys(BatchSummary.summarizeBatch(batch));
+      return false;
+    })).thenApply(_ -> response);
   }
 
   /** Treats a batch that is only in the archive as cut, so that no append waits for the store. */
@@ -241,34 +257,19 @@ final class ClaimedTopic {
     unchangedAttemptCount = hasSameAssignment(sent, refusedBatches) ? unchangedAttemptCount + 1 : 1;
     if (conflicts.isEmpty() || isDuplicate || !isProvenRetry && unchangedAttemptCount >= MAX_UNCHANGED_ATTEMPTS) {
       lastBatches.stream().filter(last -> !isResent(last, sent)).forEach(settledBatches::add);
+      needsCheck = false;
       isProvenRetry = false;
       refusedBatches = Map.of();
-      if (!isDuplicate && followsProbe(sent)) {
-        probedIndex = -1;
-        return Failure.of(ErrorCode.SEQUENCE_GAP, "the records are new; retry with all partitions of '" + name + "'");
-      }
-      needsCheck = false;
       refusalMetadataCount = Long.MAX_VALUE;
       return Response.DONE;
     }
     refusedBatches = sent;
     LastBatch latest = conflicts.stream().max(Comparator.comparingLong(last -> last.summary().timestamp())).get();
-    if (shouldProbe(latest.summary(), sent)) {
+    if (!usesKeys && shouldProbe(latest.summary(), sent)) {
       caller.getPartitionProbes().addProbe(name, latest.index());
-      probedIndex = latest.index();
-      probeMetadataCount = caller.getPartitionProbes().getMetadataRequestCount() + 1;
     }
     return Failure.of(ErrorCode.SEQUENCE_GAP, "partition " + latest.index() + " of log '" + name
         + "' may have stored records of this request already; retry it with that assignment");
-  }
-
-  /**
-   * Returns whether the client seems to cache a probe. Only an error makes it read Metadata again. Otherwise a later
-   * send to a hidden partition fails halfway, and can be repeated if its broker changes.
-   */
-  private boolean followsProbe(Map<Integer, BatchSummary> sent) {
-    return sent.keySet().equals(Set.of(probedIndex))
-        && caller.getPartitionProbes().getMetadataRequestCount() == probeMetadataCount;
   }
 
   /** A probe hides the partitions of records with a key, and those of a first assignment with several batches. */

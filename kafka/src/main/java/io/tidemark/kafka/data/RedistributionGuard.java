@@ -83,6 +83,8 @@ final class RedistributionGuard {
     lastBatches = summaries;
     hadOverlap = hasOverlap;
     hasOverlap = false;
+    summaries.forEach(batch -> Optional.ofNullable(topicsByName.get(batch.topic()))
+        .ifPresent(topic -> topic.recordKeys(batch.value())));
     keylessTopicNames.clear();
     summaries.stream().filter(batch -> batch.value().keylessCount() > 0).map(Partition::topic)
         .forEach(keylessTopicNames::add);
