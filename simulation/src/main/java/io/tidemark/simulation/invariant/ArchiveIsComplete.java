@@ -5,6 +5,7 @@ import io.tidemark.archive.ArchiveReader;
 import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.RestorePoint;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.core.retention.ArchiveState;
 import io.tidemark.core.watermark.ArchivedPoint;
@@ -54,10 +55,15 @@ final class ArchiveIsComplete extends Invariant {
 
   private void checkStore(CommittedLog log, ArchiveState archive) {
     ArchiveReader reader = new ArchiveReader(store.getDirectView());
-    Optional<Manifest> found = reader.listLogNames().stream().flatMap(name -> reader.listManifests(name).stream())
-        .filter(manifest -> manifest.keys().instance().endsWith("-" + log.getLogId() + "-" + archive.epoch())
-            && manifest.getRange().lastIndex() >= archive.archived().index())
-        .findAny();
+    List<Manifest> manifests =
+        reader.listLogNames().stream().flatMap(name -> reader.listManifests(name).stream()).toList();
+    // Until a fork's first manifest, a restore reads the instance that the fork has left.
+    Optional<Manifest> found = manifests.stream()
+        .filter(manifest -> manifest.keys().instance().endsWith("-" + log.getLogId() + "-" + archive.epoch()))
+        .findAny().or(() -> RestorePoint.parseSource(archive.pinKey())
+            .filter(source -> source.instance().contains("-" + log.getLogId() + "-"))
+            .flatMap(source -> manifests.stream().filter(manifest -> manifest.keys().equals(source)).findAny()))
+        .filter(manifest -> manifest.getRange().lastIndex() >= archive.archived().index());
     require(found.isPresent(), "the newest manifest does not cover %s", archive.archived());
     Manifest newest = found.orElseThrow();
     List<Long> lostIds = ArchiveVerifier.verifyInstance(reader, newest).lostSnapshotIds();
