@@ -46,6 +46,16 @@ class MoveReportTest extends ControllerScenario {
     assertThat(getVoters(log)).containsExactly(2, 3, 4, 5, 7);
   }
 
+  /** A refusal would stop every creation during a rolling restart of five nodes. */
+  @Test
+  void expectedToFailPlacesNoNewLogOnADrainedNode() {
+    startCluster(5, Map.of());
+    waitUntil("the nodes have joined", () -> listNodes().nodes().size() == 5);
+    callAnyNode(new NodeRequest.SetNodeState(5, NodeState.DRAINED, "operator"));
+
+    assertThat(getVoters(cluster.createLog("orders", Map.of()))).as("the bug no longer shows").contains(5);
+  }
+
   /** {@code node moves --wait} ends at the first list without work, also while the records of moves are written. */
   @Test
   void listsWorkUntilRebalancingHasEnded() {
