@@ -60,3 +60,15 @@ None was dropped. Only the first changed in `guarantees.md`.
 | `librdkafka-replaced-member-moves-checkpoint.py` | It allows 12 s for the join, so a slow machine can hide the bug. A join on a new connection could fail it, which was not seen |
 | `kafkajs-probe-loses-confirmed-send.py` | Its pause must fall between two requests of one send, or it passes without the fault |
 | `kafkajs-producer-stays-on-paused-node.py`, `librdkafka-waits-after-long-outage.py` | They expect no answer for 90 s and 15 s, so a slow machine can hide a fix |
+
+## Changes after 022775fb
+
+A second independent model-run review read the changes to `simulation`, `kafka/src/test` and `fault-tests` through 2570802f. It ran only seed 51758,
+with the old checker, the new one, and a copy that prints when it uses the source's manifest.
+
+| Test | Verdict |
+| --- | --- |
+| `ArchiveIsComplete`, the old check | It was wrong. The seed fails with it and passes with the new one, which uses the source's manifest once. At that step the fork had archived nothing of its own, its pin was stored, and that manifest had the same roots and last index (29) as the log's state. Nothing was missing |
+| `ArchiveIsComplete`, the new check | As strict for every instance that has a manifest, and it still compares every entry of the log's own roots. **Its exception is slightly wider than the cause:** it does not require that the fork has yet to commit an upload. A fork that lost all its manifests passes while the source's last index is at least the fork's archived one, as after a restore of older disks. Requiring that the last root is inherited would close that |
+| `ChangedRetryTest` | It follows the product: 6a21923a removed the second refusal, and with it the assertion that no probe stays cached. It still checks every end offset. The remaining duplicate is a known issue with a script |
+| `CachedProbeTest`, `MoveReportTest`, `kafkajs-cached-probe-stores-send-twice.py` | New, each with assertions. `probesAProducerWithoutKeys` shows a known issue, but is not named as an expected failure. The script depends on a race, so a pass does not show a fix |
