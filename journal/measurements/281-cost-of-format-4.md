@@ -48,3 +48,18 @@ The same two workloads, alternately on one 32-core virtual machine, each emulate
 | `70418313` | 4 | 2.0; 5.2; 56 | 2,358 |
 
 No cost shows beyond the spread. My command cut off the emulated job's latencies, so those are not compared.
+
+## At `2570802f`
+
+The same two workloads, alternately on one 32-core virtual machine, the emulated job with seed 1. All twelve runs verified. Times are in ms.
+
+| Commit | Wait for the host, s | `stall`: append p99; delivery p99; CPU s per million | Emulated job: append p99; delivery p99 |
+| --- | --- | --- | --- |
+| `64a2c9ed` | 29 | 7.0; 10.6; 42.9 | 28.9; 123.9 |
+| `2570802f` | 11 | 6.1; 14.8; 39.3 | 35.1; 90.6 |
+| `64a2c9ed` | 5 | 5.2; 7.5; 38.7 | 17.5; 64.0 |
+| `2570802f` | 3 | 5.7; 8.0; 39.0 | 18.9; 67.6 |
+| `64a2c9ed` | 9 | 5.2; 7.4; 38.0 | 24.8; 64.8 |
+| `2570802f` | 30 | 5.9; 8.3; 39.1 | 26.2; 64.5 |
+
+Each median is within the release's range. Still, the emulated job's append p99 and the delivery p99 of `stall` are higher in all three pairs, by 6 to 40%, and three pairs cannot exclude a small cost.

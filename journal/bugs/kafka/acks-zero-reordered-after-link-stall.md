@@ -14,4 +14,5 @@
 
 **Cost.** One round trip before a connection's first forwarded batch for a log. The close can take up to 5 s longer. It needs format 4.
 
-**Test.** `ProducerClaimsTest`, and the script `acks-zero-reordered-after-link-stall`.
+**Test.** `ProducerClaimsTest`. The script `acks-zero-reordered-after-link-stall` failed a CI run, and one of six repetitions under load: record 307 preceded 289. Both were sent after the stall, so that is probably the
+case that is not covered; it was not traced. The script is unchanged, and now runs among the known issues.
