@@ -1,25 +1,26 @@
 # Open work
 
-What is unfinished, unexplained or next, as of `efd2d15d`. Disk format 4 is the only new version of release 0.4.0, and is not released yet.
-[Known issues](../docs/known-issues.md) lists the open bugs. Of its 72 rows, 21 have no test in CI, including 5 of the 15 losses and wrong answers.
+What is unfinished, unexplained or next, as of `1ab83c30`. Disk format 4 is the only new version of release 0.4.0, and is not released yet.
+[Known issues](../docs/known-issues.md) lists the open bugs. Of its 83 rows, 12 have no test in CI, including 3 of the 22 losses and wrong answers.
+Every group of independent tests still found new bugs, and most of the latest were regressions of fixes.
 
 ## First: losses and wrong answers with a fix left to try
 
 | Bug | Next |
 | --- | --- |
-| `--confirm-rights` grants a revoked right again | [Three cases](bugs/archive/confirmation-repeats-revoked-grant.md); the first is a few lines |
-| A node that is upgraded over ten minutes after a restore accepts revoked rights, while others suspend them | A suspended node appends `SuspendRights` again at the raise |
+| [`archive retire` takes a drill for the successor](bugs/archive/retirement-takes-drill-for-successor.md) if no log has grown | Let the operator name the successor. Two fixes that infer it each left a case, and one caused a [false refusal](bugs/archive/retirement-takes-successor-for-drill.md) |
+| [kafkajs stores a send twice](bugs/kafka/kafkajs-caches-probe.md) if its first key follows a probe | Remove the probe, and accept slow or failing repetitions of equal records |
+| A Kafka member that loses its connection [overlaps with its successor](bugs/kafka/member-overlaps-after-lost-connection.md) | Store the consumers' epochs in the catalog, and then accept a former coordinator's commits |
+| A member that joins in the background [undoes a rewind after a seek](bugs/kafka/rebalance-repeats-records-before-rewind.md), or [commits a deleted log's offset](bugs/kafka/member-commits-offset-of-deleted-log.md) | Refuse until an operator confirms. Both were rejected for their cost, and not built |
 | `acks=0` is reordered across brokers | [One attempt](bugs/kafka/acks-zero-reordered-after-move.md) caused four regressions, and was undone |
-| A Kafka member that loses its connection overlaps with its successor | [Four attempts](bugs/kafka/member-overlaps-after-lost-connection.md) stalled healthy groups for 300 s. Accept a former coordinator's commits instead |
-| kafkajs repeats a send after a future event time and a cut | One further duplicate, with past times only, was seen once and not reproduced |
-| A log that was cut before it got its archive can be restored without the floor's snapshot | Found by reading; reproduce it |
+| A restored floor lacks its snapshot after a long first upload | One test saw this once without a fault. `FloorSnapshots` may drop its required index after the first partial commit |
 
-The other rows of that table are the rest of a fix, or concern releases before 0.4.0.
+The other rows of that table are the rest of a fix, or concern releases before 0.4.0. A [refused restore that hides grants](bugs/archive/refused-restore-omits-grants.md) is a regression with a simple fix.
 
 ## Promises that gained a condition
 
-Each should be restored or confirmed as a limit. Reviews [303](reviews/303-changed-tests.md) and [331](reviews/331-changed-tests.md) list them. Since the first, these conditions are gone:
-the exemption of Kafka Streams, the lock-out by unclosed sessions, the suspension after 1,024 unregistered names, and a checkpoint that returned although it was refused. These of the first remain:
+Each should be restored or confirmed as a limit. Reviews [303](reviews/303-changed-tests.md), [331](reviews/331-changed-tests.md) and [341](reviews/341-changed-tests.md) list them. The exception for drained nodes is
+now a known issue instead. These conditions of the first review remain:
 
 - An archive forks once half of the voters lose their markers. A Kafka lookup ignores a cut record whose timestamp is over an hour later.
 - Only kafka-clients and librdkafka 2.14 or later read from their rack. aiokafka on an idle log needs `consumer resume` after a rewind.
@@ -36,51 +37,52 @@ the exemption of Kafka Streams, the lock-out by unclosed sessions, the suspensio
 | Reading shards without partition 0 | Two instances held one shard |
 | Deferring a partition of a read from the floor or a checkpoint | It skipped records |
 | Accepting a store without its newest object | It lost records |
+| Accepting the commits of a former coordinator's members | A replaced member moved a native instance's checkpoint |
+| Matching a join of librdkafka to a stored member | Two members of one host overlapped |
+| Recognizing a replaced librdkafka member on a new connection | Healthy members got error 44 after a change of coordinator |
+| Two ways to replace kafkajs's cached probe | [Duplicates remained](bugs/kafka/kafkajs-caches-probe.md), and healthy sends failed |
 
 [Commands behind a retained record](bugs/cluster/plain-use-stops-log.md) cannot be cut, and a full log on full disks refuses a first snapshot above its quota (entry 234).
 
 ## Not done
 
-- **No whole run of `.ci/run` has passed on this code;** see the checks below. Its parts add up to about 35 minutes, against a limit of 40.
-- **Changes that no independent test or review has seen:** `6532ac62`, `2b87f90c`, `8acd736d` and `efd2d15d`. `2b87f90c` removed the case of a new Java client from two tests of `ReplacedGroupTest`, with the behavior.
-- **Two of 10,000 seeds fail `Progress`,** and both are known issues. In 37587, markers are lost before format 4, and uploads wait for an upgrade that the run never finishes. In 38783 the last append comes
-  2.1 s after a failed upload, probably within its backoff; that the log then recovers was not shown. Neither is fixed. Seed 40129, of 600 more at `efd2d15d`, fails like 38783.
-- **Weaker tests:** the five of review 331. Five classes on limited links pass only with some seeds ([299](reviews/299-seeds-of-the-link-tests.md)). No case of `PausedReadersTest` fails without the fix of entry 210.
-  Several new tests were never run without their fix, and few on real processes were repeated five times.
-- **Possible flakes.** `RecordingClientIT` has single calls with a timeout of 2 s. `ArchiveFaultsIT` and `ProcessFaultsIT` fail with no cut if their shards are [never opened](bugs/consumers/shard-held-twice.md).
-- **Rows without any attempt in code:** the table "Kafka clients" (decision 320 argues from the clients' source), three rows of "Restores", four of the archive (decision 290), the disk quota, and readers beyond a proxy's cache.
-- **Coverage.** No node ran with 20,000 connections or 256 read replicas ([325](measurements/325-remaining-limits.md)). `fault-tests/run-oversized-upgrade` is not in CI. Nobody has run `many-logs` at its full rate, the full job with TLS and faults,
-  or `ok-to-stop` as an independent test. NFS, directory buckets and lifecycle rules are only documented.
-- **Runs on the final code:** the soak, all mutants, the other modes of the promise check, and the Kafka ecosystem.
-- **`mvn verify` takes 11 min 42 s on two cores,** against a limit of 10. That was one run, while other cores were busy. `simulation` takes 179 s, and the slowest classes are `SimulationRunTest` 27 s, `StoredDataTest` 20 s, `MutantTest` 19 s, `PartitionedClientTest` 12 s.
-- `docs/performance.md` lacks the costs of [entry 281](measurements/281-cost-of-format-4.md) and entry [304](measurements/304-where-the-time-goes.md), and its `many-logs` row predates the fix of that benchmark.
+- **`KafkaFaultsSuite` can fail CI.** [librdkafka reports error 14](bugs/kafka/librdkafka-fails-offset-fetch-in-outage.md) if an outage follows its assignment. That happened once, on an overloaded machine. `UnavailablePartitionIT` has single calls with a timeout of 4 s.
+- **Runs on the final code:** all mutants, the campaign, the controls of the external scripts, and the promise check's modes with many clients and wrong clocks.
+- **`mvn verify` was not timed on two idle cores.** It took 11:42 on two busy ones, against a limit of 10. Tagging more suites `long` then cut its CPU time by 25% ([340](reviews/340-health-of-the-tests.md)).
+- **Weaker tests:** four of review 331, and three of review 341. Seed 37587 passes because the campaign finishes the upgrade, not by a fix. The exception in `ArchiveIsComplete` should require that the last root is inherited.
+  Five classes on limited links pass only with some seeds ([299](reviews/299-seeds-of-the-link-tests.md)). Several new tests were never run without their fix, and not all on real processes were repeated five times.
+- **Rows without any attempt in code:** most of "Kafka clients" (decision 320 argues from the clients' source), most of "Restores", the full store, the pin of a killed restore, the disk quota, readers beyond a proxy's cache,
+  and the rows on drained nodes, `ok-to-stop`, frequent elections, unreadable decision pages, unclosed sessions and concurrent grants.
+- **Coverage.** No node ran with 20,000 connections or 256 read replicas ([325](measurements/325-remaining-limits.md)). `fault-tests/run-oversized-upgrade` is not in CI. Nobody has run `many-logs` at its full rate, whose row in
+  `docs/performance.md` predates the fix of that benchmark, or the full job with TLS and faults. NFS, directory buckets and lifecycle rules are only documented.
 
 ## Leads of independent tests, not run
 
-- aiokafka's `commit()` got error 44 after plain transfers. Sarama gets error 87 if its retried batch was cut. A paused Java member crashed with error 44 after its successor allowed a cut.
-  An eager librdkafka group stalled for 102 s under repeated transfers. kafkajs and aiokafka members overlapped under rapid kills. A Connect task that started before format 4 never declares its dead letter queue.
-- `SuspensionRecovery` counts as done although no peer answered. The raise of the format may forget a `consumer resume`. The receipt of `access confirm` is forgotten after 1,024 changes of rights.
-  A restore that returns to an earlier snapshot may give its kind to a former admin. A drill of 0.3.0 that ended before its first manifest may block restores.
-- An HTTP `leave` that fails with `DISK_FULL` may release its shards. A name that format 3 forgot stays forgotten once its decision page has expired. `listKnownLogs` once returned a cut-off node's incomplete list.
-  A delayed HTTP join may cause a false `NO_QUORUM`. A slow follower may throttle uploads.
+- aiokafka with automatic commits once stopped on a busy log after a rewind and a restart. An eager librdkafka group stalled for 102 s under repeated transfers, and a member kept an empty assignment after its log was created again.
+  One oversized record in a kafkajs send may leave its producer failing with error 87. A kafkajs producer that names partitions without keys can still cache a probe.
+- `read --consumer` with a filter may replace the registered filter instead of narrowing it. A `local` sharded consumer may fail on a lagging replica. Two concurrent `InheritPolicy` commands may drop a declaration.
+- With one bootstrap address whose node is cut off, administrative commands get `NO_QUORUM`. A proxy served a revoked reader for about 4 s while a node was cut off. `ok-to-stop` may count an idle voter whose disk is full.
+- After a disk restore, `cluster restore` may revive logs of the discarded history. It says that it skips a partitioned log that it restores. A restored log that is deleted and created again may lose its Kafka suspension.
+  `log restore` reserves no offsets of a deleted predecessor. Retiring by cluster id may hit both sites if a copy runs on a former host. A log with a lost partition and a consumer can be deleted only after an eviction.
+- A slow follower may throttle uploads. A check of restores once ended with one request pending.
 
 ## Checks
 
+Most ran at a load of 60 to 290 on 32 cores.
+
 | Check | Commit | Result |
 | --- | --- | --- |
-| `.ci/run` | `8dd451a7` | **Failed** in a regression script of `acks=0`, by a fix that was then undone. It took 41 minutes under load |
-| `.ci/run` | `70418313` | **Failed** in `ClusterOperationsIT`, by [a race of 0.3.0](bugs/cluster/wait-ends-before-moves.md) that is fixed. The steps after that one passed separately |
-| `mvn verify`; the long tests of `server` and `simulation`; `ClusterOperationsIT`, `ProcessFaultsIT`; the demo | `efd2d15d` | Passed |
-| The 92 external scripts of this release's bugs | `38cd4f45`; controls `c2ee8606` | 92, and 92 controls |
-| The 157 older external scripts | `38cd4f45` | 150, and one more with its client installed. Of the other six, four are known not to apply, one has a race in its setup, and `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
-| Campaign, seeds 30,001 to 40,000 | `b747e46a` | **9,998;** see above |
-| `run-faults local --seed 9 --duration 2m`; the rolling upgrade from 0.3.0 | `b747e46a` | Passed |
-| Archive campaign, 1,000 seeds | `d461add7` | Passed |
-| Soak of an hour; 167 mutants | `c2ee8606` | **One round failed, and one mutant survived** ([330](reviews/330-soak-and-mutants.md)) |
-| Promise check of partitioned logs, seeds 381 to 383 | `f837b4e5` | Passed |
-| Promise check of the features, seeds 381 to 383 | `f837b4e5` | Two passed. **In 381 one node's disk stayed full.** Its power failed a second after the file that filled it was deleted, which probably brought that file back |
-
-That check also rejects `INVALID_ARGUMENT` for a read from one node whose replica has moved. Release 0.3.0 answers the same, and the manual now says so.
+| `.ci/run` | `6d775c5f` | **Failed** once in `ConsumerContractTest`, by [a bug](bugs/interfaces/unannounced-proxy-ends-http-reader.md) that is fixed, and passed once |
+| `.ci/run` | `b48f7265` | **Failed** in a script that shows the open [reordering of `acks=0`](bugs/kafka/acks-zero-reordered-after-link-stall.md). It is now an expected failure |
+| `.ci/run` | `2570802f` | **Failed** in `KafkaFaultsSuite`; see above |
+| The 249 external scripts | `2570802f` | 242, with all 92 of this release's bugs but `payments-revenue-wrong-after-restore`, which failed its setup and passed when repeated. Four are known not to apply, one lacked aiokafka, and `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
+| Campaign, seeds 50,001 to 60,000 | `68e39e36` | 9,999. Seed 51758 showed [an error of the checker](bugs/archive/checker-expects-manifest-of-fork.md) |
+| Promise check: partitioned logs, quotas, upgrade from 0.3.0 | `2570802f` | Passed. The upgrade's static logs differ in the consumers' Kafka suspensions and tokens, which its power losses of all nodes explain |
+| Promise check: restores | `2570802f` | Passed, with a copy that runs `log resume-kafka`, restarts the Kafka members, and restores the last instance. Unchanged, it fails for lack of those steps |
+| Promise check: a local cluster, and overlapping faults | `2570802f` | **Both missed the deadline of 15 s for a recovery,** with 18 to 49 s at a load above 140, and 11 requests for idle logs were late. The other checks of those histories passed. The same seeds passed at a load below 90 |
+| `run-faults local --seed 10 --duration 2m`; `run-upgrade`; the Kafka ecosystem | `2570802f` | Passed |
+| Promise check: features, seeds 412 to 414 | `68e39e36` | **Two passed.** Seed 413, like 404 before, got `INVALID_ARGUMENT` for a read from one node whose replica had moved. Release 0.3.0 answers the same and the manual says so, but the check rejects it |
+| Promise check: many clients; wrong clocks | `22697ddb` | Passed; only `time_lookup` failed, as its manual expects within the tolerance of 5 s |
 
 ## Next: the main job
 

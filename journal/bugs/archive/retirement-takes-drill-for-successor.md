@@ -25,3 +25,5 @@ restored some logs before its upgrade from 0.3.0 and has not uploaded to all sin
 from the successor. Nor can it if both have the same cluster id and run release 0.3.0, whose manifests have no UUID.
 
 **Test.** `ArchiveDrillTest`.
+
+**A further open case,** from an independent model-run test of that fix: the successor has restored its logs only with `--to`. `requireCommonSuccessor` then takes it for a drill, which leaves the real drill as the only candidate. No test shows this case.

@@ -7,4 +7,4 @@
 | `log move` and `log add-read-replica` put a replica on a drained node | `OperatorRequests.checkMove` refused only a node that is down or leaving | It refuses a drained one too | `MoveReportTest.refusesAMoveToADrainedNodeButKeepsItsReplicas` |
 | For a user without a right on the log, `node moves --wait` succeeded during its move | The node removed the move from the list, and from the totals that the command reads | A hidden move counts as pending | `StaleRightsTest.listsOnlyMovesOfVisibleLogs` |
 
-**Unchanged.** A new log still takes a drained node if it lacks others. Otherwise five nodes could create no log during a rolling restart. The guarantee now states that exception.
+**Unchanged.** A new log still takes a drained node if it lacks others. Otherwise five nodes could create no log during a rolling restart. That is [an open bug](new-log-uses-drained-node.md).
