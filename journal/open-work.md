@@ -1,7 +1,7 @@
 # Open work
 
 What is unfinished, unexplained or next, as of `1ab83c30`. Disk format 4 is the only new version of release 0.4.0, and is not released yet.
-[Known issues](../docs/known-issues.md) lists the open bugs. Of its 83 rows, 12 have no test in CI, including 3 of the 22 losses and wrong answers.
+[Known issues](../docs/known-issues.md) lists the open bugs. Of its 84 rows, 13 have no test in CI, including 3 of the 22 losses and wrong answers.
 Every group of independent tests still found new bugs, and most of the latest were regressions of fixes.
 
 ## First: losses and wrong answers with a fix left to try
@@ -75,6 +75,8 @@ Most ran at a load of 60 to 290 on 32 cores.
 | `.ci/run` | `6d775c5f` | **Failed** once in `ConsumerContractTest`, by [a bug](bugs/interfaces/unannounced-proxy-ends-http-reader.md) that is fixed, and passed once |
 | `.ci/run` | `b48f7265` | **Failed** in a script that shows the open [reordering of `acks=0`](bugs/kafka/acks-zero-reordered-after-link-stall.md). It is now an expected failure |
 | `.ci/run` | `2570802f` | **Failed** in `KafkaFaultsSuite`; see above |
+| `.ci/run` | `1ab83c30` | Maven's part and the browser test passed. **The run was not awaited to its end.** Its scripts passed separately at `2570802f`, the regressions four times; `check-install` passed at `b48f7265` |
+| Soak of an hour, seed 41 | `2570802f` | **Failed:** [a replica stayed in recovery](bugs/cluster/replica-stays-recovering-in-soak.md) in one of 44 rounds, and one node's direct memory grew |
 | The 249 external scripts | `2570802f` | 242, with all 92 of this release's bugs but `payments-revenue-wrong-after-restore`, which failed its setup and passed when repeated. Four are known not to apply, one lacked aiokafka, and `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
 | Campaign, seeds 50,001 to 60,000 | `68e39e36` | 9,999. Seed 51758 showed [an error of the checker](bugs/archive/checker-expects-manifest-of-fork.md) |
 | Promise check: partitioned logs, quotas, upgrade from 0.3.0 | `2570802f` | Passed. The upgrade's static logs differ in the consumers' Kafka suspensions and tokens, which its power losses of all nodes explain |
