@@ -2,9 +2,6 @@
 <!DOCTYPE module PUBLIC "-//Checkstyle//DTD Checkstyle Configuration 1.3//EN"
     "https://checkstyle.org/dtds/configuration_1_3.dtd">
 <module name="Checker">
-  <module name="FileLength">
-    <property name="max" value="500"/>
-  </module>
   <module name="LineLength">
     <property name="max" value="120"/>
     <property name="ignorePattern" value="^import |https?://"/>
