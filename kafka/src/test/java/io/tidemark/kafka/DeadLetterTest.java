@@ -106,7 +106,7 @@ class DeadLetterTest {
       log = upgraded.createLog(0);
       prepareDeadLetterQueue("connector-dlq-adminclient-exporter-0");
       upgraded.upgradeNode(1);
-      TestCluster.waitUntil(() -> upgraded.getListener(1).cluster().getClusterFormat() == FormatVersion.V4);
+      TestCluster.waitUntil(() -> upgraded.getListener(1).cluster().getClusterFormat() == FormatVersion.CURRENT);
       upgraded.appendRecords(log, 1);
       reconnect();
       Requests.identifyAsJavaClient(client);

@@ -13,8 +13,10 @@ public final class FormatVersion {
   public static final int V3 = 3;
   /** The format of release 0.4.0. */
   public static final int V4 = 4;
+  /** The format of release 0.5.0. */
+  public static final int V5 = 5;
   /** The newest format that this release reads and writes. */
-  public static final int CURRENT = V4;
+  public static final int CURRENT = V5;
 
   private FormatVersion() {}
 

@@ -48,6 +48,7 @@ public final class SimulationRun {
       case 1 -> FormatVersion.V1;
       case 6 -> FormatVersion.V2;
       case 7 -> FormatVersion.V3;
+      case 8 -> FormatVersion.V4;
       default -> FormatVersion.CURRENT;
     };
     builder.formatVersion(initialFormat);
