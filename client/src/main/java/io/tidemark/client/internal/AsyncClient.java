@@ -258,6 +258,28 @@ public final class AsyncClient implements AutoCloseable {
     return subscription;
   }
 
+  /**
+   * Opens a stream of blocks from the replica or proxy at {@code address}. Call it on the event loop.
+   *
+   * @param request a subscription without credit or a filter, by which the source checks rights and history
+   */
+  public BlockStream openBlockStream(Address address, LogRequest.Subscribe request, BlockStream.Listener listener) {
+    return new BlockStream(context, address, request, listener);
+  }
+
+  /**
+   * Returns a log's replicas in the order in which readers should use them. Call it on the event loop.
+   *
+   * @param refreshesLocation whether to ask for the current replicas too, which a later call then returns
+   */
+  public List<Address> rankReplicas(Response.LogLocation location, boolean refreshesLocation) {
+    LogRoute route = context.getRoute(location);
+    if (refreshesLocation) {
+      route.refreshLocation();
+    }
+    return route.rankReplicas();
+  }
+
   /** Fails all unfinished work and closes the connections, in a later task. The network stays open. */
   @Override
   public void close() {

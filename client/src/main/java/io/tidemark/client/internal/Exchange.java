@@ -102,7 +102,8 @@ final class Exchange {
   void deliverResponse(Response response, ByteBuf responsePayload) {
     if (response instanceof ReadResponse.Subscribed) {
       cancelTimeout();
-    } else if (!(response instanceof ReadResponse.Records)) {
+    } else if (!(response instanceof ReadResponse.Records || response instanceof ReadResponse.BlockData
+        || response instanceof ReadResponse.FetchRefused)) {
       end();
     }
     handler.onResponse(response, responsePayload);

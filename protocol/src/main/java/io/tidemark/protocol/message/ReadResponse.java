@@ -1,5 +1,6 @@
 package io.tidemark.protocol.message;
 
+import io.tidemark.protocol.block.BlockPart;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.FetchRange;
@@ -24,10 +25,18 @@ public sealed interface ReadResponse extends Response {
    * @param version that of the log at {@code endOffset}; absent from a node before 0.3.0
    * @param acceptsStripes whether the source applies {@link StreamControl.AssignSlots}
    * @param minStripeOffset the source refuses stripes below this offset, as a proxy does beyond its cache
+   * @param endPosition the position at {@code endOffset}, if the source serves {@link StreamControl.FetchBlocks}
    */
   @WireTag(107)
   record Subscribed(long startOffset, long endOffset, long leaderEpochId,
-      Optional<LogVersion> version, boolean acceptsStripes, long minStripeOffset) implements ReadResponse {
+      Optional<LogVersion> version, boolean acceptsStripes, long minStripeOffset,
+      Optional<Long> endPosition) implements ReadResponse {
+    /** Creates the answer of a source that serves no blocks. */
+    public Subscribed(long startOffset, long endOffset, long leaderEpochId, Optional<LogVersion> version,
+        boolean acceptsStripes, long minStripeOffset) {
+      this(startOffset, endOffset, leaderEpochId, version, acceptsStripes, minStripeOffset, Optional.empty());
+    }
+
     /** Creates the answer of a source that sends only the whole stream. */
     public Subscribed(long startOffset, long endOffset, long leaderEpochId, Optional<LogVersion> version) {
       this(startOffset, endOffset, leaderEpochId, version, false, 0);
@@ -74,6 +83,25 @@ public sealed interface ReadResponse extends Response {
     }
   }
 
+  /**
+   * Answers {@link StreamControl.FetchBlocks}. The payload is the part's batches, and uses the subscription's credit.
+   *
+   * @param visibleOffset the end of the log at the source
+   * @param visiblePosition the position at that end
+   */
+  @WireTag(9)
+  record BlockData(long fetchId, BlockPart part, long visibleOffset, long visiblePosition) implements ReadResponse {}
+
+  /**
+   * Ends one {@link StreamControl.FetchBlocks}, but not its subscription.
+   *
+   * @param failure that of a subscription at the same offset, such as {@code BELOW_FLOOR}; or {@code OVERLOADED} with a
+   *        {@code holderAddress}
+   * @param holderAddress a proxy that has asked this source for the same block
+   */
+  @WireTag(10)
+  record FetchRefused(long fetchId, Failure failure, Optional<Address> holderAddress) implements ReadResponse {}
+
   @WireTag(129)
   record Version(LogVersion version) implements ReadResponse {}
 
@@ -86,10 +114,14 @@ public sealed interface ReadResponse extends Response {
     public static final TimestampFound NONE = new TimestampFound(-1, -1);
   }
 
-  /** Everything besides the records by which a read proxy answers a subscription as a replica would. */
+  /**
+   * Everything besides the records by which a read proxy answers a subscription as a replica would.
+   *
+   * @param endPosition as in {@link Subscribed}
+   */
   @WireTag(193)
   record ReadState(long floorOffset, long endOffset, LogVersion version, List<LeaderEpoch> leaderEpochs,
-      List<String> evictedConsumerNames) implements ReadResponse {}
+      List<String> evictedConsumerNames, Optional<Long> endPosition) implements ReadResponse {}
 
   /**
    * Read proxies that have announced themselves to the node.

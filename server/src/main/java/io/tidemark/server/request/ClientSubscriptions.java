@@ -88,6 +88,8 @@ public final class ClientSubscriptions {
     switch (control) {
       case StreamControl.AddCredit credit -> subscription.addCredit(credit.creditBytes());
       case StreamControl.AssignSlots slots -> subscription.assignSlots(slots);
+      case StreamControl.FetchBlocks _,StreamControl.CancelFetch _ -> subscription
+          .fail(Failure.of(ErrorCode.INVALID_ARGUMENT, "this source serves no blocks"));
       case StreamControl.Unsubscribe _ -> subscription.close();
     }
   }

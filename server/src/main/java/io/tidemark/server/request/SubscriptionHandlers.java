@@ -12,6 +12,8 @@ record SubscriptionHandlers(ReplicaManager replicas, MetadataService metadata) {
     table.addUncountedHandler(LogRequest.Subscribe.class, this::openSubscription);
     table.addUncountedHandler(StreamControl.AddCredit.class, SubscriptionHandlers::controlSubscription);
     table.addUncountedHandler(StreamControl.AssignSlots.class, SubscriptionHandlers::controlSubscription);
+    table.addUncountedHandler(StreamControl.FetchBlocks.class, SubscriptionHandlers::controlSubscription);
+    table.addUncountedHandler(StreamControl.CancelFetch.class, SubscriptionHandlers::controlSubscription);
     table.addUncountedHandler(StreamControl.Unsubscribe.class, SubscriptionHandlers::controlSubscription);
     table.addHandler(LogRequest.ListFetchRanges.class, this::listFetchRanges);
   }
