@@ -1,5 +1,6 @@
 package io.tidemark.archive;
 
+import io.tidemark.core.log.LogTail;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.archive.store.ArchiveException;
@@ -22,6 +23,8 @@ import java.util.function.Predicate;
 public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> roots) {
   /** How many blocks a sequential reader loads in parallel. */
   private static final int PREFETCH_BLOCK_COUNT = 16;
+  /** How many blocks a search for a byte position passes. */
+  private static final int MAX_SKIPPED_BLOCK_COUNT = 128;
 
   /**
    * Follows the first subtree of each level that {@code selects} accepts, down to {@code minLevel}. The path is shorter
@@ -132,6 +135,37 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
   public CompletableFuture<List<Entry>> readFromOffset(long offset) {
     return readAhead(range -> range.firstOffset() <= offset && offset < range.endOffset())
         .thenApply(entries -> entries.stream().dropWhile(entry -> entry.header().getEndOffset() <= offset).toList());
+  }
+
+  /**
+   * Like {@link #readFromOffset}, but begins at the entry that covers the byte {@code position} if that is later. The
+   * index has no positions, so they are counted from {@code minOffset}; the result is empty if that is too far.
+   */
+  public CompletableFuture<List<Entry>> readFromPosition(long position, long minOffset) {
+    return readFromOffset(minOffset).thenCompose(entries -> skipEntries(entries, position, MAX_SKIPPED_BLOCK_COUNT));
+  }
+
+  private CompletableFuture<List<Entry>> skipEntries(List<Entry> entries, long position, int maxBlockCount) {
+    if (entries.isEmpty() || entries.getLast().header().getTailAfter().bytePosition() > position) {
+      return CompletableFuture.completedFuture(
+          entries.stream().dropWhile(entry -> entry.header().getTailAfter().bytePosition() <= position).toList());
+    }
+    LogTail tail = entries.getLast().header().getTailAfter();
+    return skipBlocks(tail.getIndex(), tail.bytePosition(), position, maxBlockCount);
+  }
+
+  /** A block that a restore has shortened counts as too large, so the search may read an earlier one and go on. */
+  private CompletableFuture<List<Entry>> skipBlocks(long lastIndex, long endPosition, long position,
+      int maxBlockCount) {
+    return findBlock(range -> range.lastIndex() > lastIndex).thenCompose(next -> {
+      if (next.isEmpty() || maxBlockCount == 0) {
+        return CompletableFuture.completedFuture(List.of());
+      }
+      long nextEndPosition = endPosition + next.get().slice().sizeBytes();
+      return nextEndPosition > position
+          ? readFromIndex(lastIndex + 1).thenCompose(entries -> skipEntries(entries, position, maxBlockCount - 1))
+          : skipBlocks(next.get().range().lastIndex(), nextEndPosition, position, maxBlockCount - 1);
+    });
   }
 
   /** Like {@link #readFromOffset}, by index. */

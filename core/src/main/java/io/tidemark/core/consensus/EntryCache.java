@@ -38,15 +38,15 @@ final class EntryCache {
   }
 
   /** Returns the entries from a cached {@code fromIndex} to {@code maxIndex}: the first, and more within the size. */
-  List<Entry> getEntries(long fromIndex, long maxIndex, int maxBytes) {
+  List<Entry> getEntries(ReadTarget target, long fromIndex, long maxIndex, int maxBytes) {
     List<Entry> entries = new ArrayList<>();
     long bytes = 0;
     for (long index = fromIndex; index <= maxIndex; index++) {
       Entry entry = getEntry(index);
-      bytes += entry.getSize();
-      if (bytes > maxBytes && !entries.isEmpty()) {
+      if (!entries.isEmpty() && target.exceedsLimit(entry.header(), bytes, maxBytes)) {
         break;
       }
+      bytes += entry.getSize();
       entries.add(entry);
     }
     return entries;
@@ -61,6 +61,7 @@ final class EntryCache {
     boolean mayStartEarlier = switch (target.key()) {
       case INDEX -> target.value() < first.index();
       case OFFSET -> target.value() < first.firstOffset();
+      case POSITION -> target.value() < first.bytePosition();
     };
     if (mayStartEarlier) {
       return -1;

@@ -290,7 +290,7 @@ final class ReplicaLog {
     long cachedIndex = cache.findIndex(target);
     long maxStoredIndex = Math.min(maxIndex, Math.min(cache.getFirstIndex(), watermarks.getDurable().getIndex()));
     if (cachedIndex >= 0) {
-      onRead.accept(cache.getEntries(cachedIndex, maxIndex, maxBytes));
+      onRead.accept(cache.getEntries(target, cachedIndex, maxIndex, maxBytes));
     } else if (maxStoredIndex <= segments.getFirstStart().getIndex()) {
       onRead.accept(List.of());
     } else {

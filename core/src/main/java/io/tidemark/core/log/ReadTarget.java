@@ -7,7 +7,12 @@ public record ReadTarget(Key key, long value) {
     /** Entries with at least this index. The entry with exactly this index must be stored. */
     INDEX,
     /** Entries that end after this offset. The record with exactly this offset must be stored. */
-    OFFSET
+    OFFSET,
+    /**
+     * Entries that end after this byte position. The entry that covers it must be stored. A read's limit counts from
+     * the position, and admits every entry that starts within it.
+     */
+    POSITION
   }
 
   /** Returns whether the entry belongs to the suffix. */
@@ -15,6 +20,12 @@ public record ReadTarget(Key key, long value) {
     return switch (key) {
       case INDEX -> header.index() >= value;
       case OFFSET -> header.getEndOffset() > value;
+      case POSITION -> header.bytePosition() + header.getFrameBytes() > value;
     };
+  }
+
+  /** Returns whether a read of {@code maxBytes} that has some entries, of {@code readBytes}, ends before {@code next}. */
+  public boolean exceedsLimit(EntryHeader next, long readBytes, int maxBytes) {
+    return key == Key.POSITION ? next.bytePosition() - value >= maxBytes : readBytes + next.getFrameBytes() > maxBytes;
   }
 }

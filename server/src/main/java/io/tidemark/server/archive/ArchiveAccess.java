@@ -51,6 +51,12 @@ public record ArchiveAccess(ReplicaAccess replica, ArchiveResources resources, R
     }, onFailure);
   }
 
+  /** Calls back with the result of {@link ArchiveTree#readFromPosition}. */
+  public void readEntriesAtPosition(long position, long minOffset, Consumer<List<Entry>> onRead,
+      Consumer<Failure> onFailure) {
+    runOnTree(tree -> tree.readFromPosition(position, minOffset), onRead, onFailure);
+  }
+
   /** Returns whether the log was restored from an archive. */
   public boolean isRestored() {
     return !replica.context().descriptor().initialSettings().archiveOrigin().isEmpty();

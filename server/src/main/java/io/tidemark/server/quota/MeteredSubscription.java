@@ -109,7 +109,8 @@ final class MeteredSubscription implements Connection, ForwardingPolicy, ReadMet
   public void send(long id, Message message, List<ByteBuf> payload) {
     boolean isLimited = usage.getReads().isLimited();
     Message sent = message;
-    if (message instanceof ReadResponse.Records records) {
+    boolean hasRecords = message instanceof ReadResponse.Records || message instanceof ReadResponse.BlockData;
+    if (hasRecords) {
       long sizeBytes = 0;
       for (ByteBuf buffer : payload) {
         sizeBytes += buffer.readableBytes();
@@ -120,14 +121,14 @@ final class MeteredSubscription implements Connection, ForwardingPolicy, ReadMet
       usage.getReads().countTransfer(paidBytes);
       usage.getReads().recordTransfer(sizeBytes - paidBytes);
       // A reader answers congestion by reading from further replicas.
-      sent = isLimited ? records.withoutCongestion() : records;
+      sent = isLimited && message instanceof ReadResponse.Records records ? records.withoutCongestion() : message;
     } else if (message instanceof ReadResponse.Subscribed) {
       opened = true;
-    } else {
+    } else if (!(message instanceof ReadResponse.FetchRefused)) {
       dispatch(this::endSubscription);
     }
     connection.send(id, sent, payload);
-    if (isLimited && message instanceof ReadResponse.Records && exceedsMaxDebt()) {
+    if (isLimited && hasRecords && exceedsMaxDebt()) {
       servedRound = usage.readRounds.recordTurn();
       usage.listSubscriptions().forEach(MeteredSubscription::scheduleAdjustment);
     } else if (isLimited || withholdsCredit) {

@@ -1,22 +1,19 @@
 package io.tidemark.server.read;
 
+import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.ReadResponse;
-import io.tidemark.server.read.DiskReadQueue.Policy;
-import io.tidemark.server.read.DiskReadQueue.Request;
+import io.tidemark.server.read.RecordSource.ReadResult;
 import io.tidemark.server.runtime.Deadlines;
-import java.util.EnumMap;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 
 /**
- * Reads for the subscriptions that are behind: at once from the tail cache, and otherwise from disk within the node's
- * budget. Disk reads never enter the tail cache. Used on the source's event loop.
+ * Reads for the subscriptions that are behind or fetch blocks: at once from the tail cache, and otherwise through
+ * {@link DiskReads}, which never enter that cache. It checks each result against the floor and the evictions. Used on
+ * the source's event loop.
  */
 final class BacklogReader {
   static final int MIN_READ_BYTES = 256 << 10;
@@ -24,133 +21,142 @@ final class BacklogReader {
 
   private final RecordSource source;
   private final ReadContext context;
-  private final IntSupplier getReaderCount;
-  private final RecentReads recentReads;
-  private final DiskReadQueue<Subscription> queue = new DiskReadQueue<>();
-  /** The policies that have a read in progress, or wait for the budget after one. */
-  private final Set<Policy> busyPolicies = EnumSet.noneOf(Policy.class);
-  private final Map<Policy, Long> readStartNanos = new EnumMap<>(Policy.class);
+  private final DiskReads offsetReads;
+  private final DiskReads positionReads;
 
   BacklogReader(RecordSource source, ReadContext context, IntSupplier getReaderCount) {
-    this.getReaderCount = getReaderCount;
     this.source = source;
     this.context = context;
-    recentReads = new RecentReads(context);
+    offsetReads = new DiskReads(RecordChunk.Key.OFFSET, context, source::readRecords, getReaderCount,
+        (read, result) -> deliverChunks(read, result, false));
+    positionReads = new DiskReads(RecordChunk.Key.POSITION, context,
+        (position, maxBytes, onRead) -> getBlocks().readStoredEntries(position, maxBytes, onRead), getReaderCount,
+        (read, result) -> deliverChunks(read, result, false));
   }
 
-  /** Ends in one call of the subscription's {@code onReadCompleted}, {@code resumeRead} or {@code fail}. */
-  void readRecords(Subscription subscription, long offset, long creditBytes) {
-    if (!checkOffset(subscription, offset)) {
-      return;
-    }
-    var request = new Request<>(subscription, offset, Math.clamp(creditBytes, MIN_READ_BYTES, MAX_READ_BYTES));
-    if (subscription.isStriped() && offset < source.getMinStripeOffset()) {
-      subscription.fail(source.createUnavailableFailure());
-      return;
-    }
-    if (!source.prepareRead(offset, canRetry -> retryRead(subscription, offset, canRetry))) {
-      subscription.getEventLoop().execute(subscription::onReadDeferred);
-      return;
-    }
-    if (source.isCached(offset)) {
-      boolean hasSingleCopy = source.hasSingleCopy(offset);
-      source.readRecords(offset, request.maxBytes(), result -> deliverRecords(request, result, hasSingleCopy));
-      return;
-    }
-    List<RecordChunk> recentChunks = RecordChunk.retainPrefix(recentReads.findChunks(offset), request.maxBytes());
-    if (!recentChunks.isEmpty()) {
-      deliverRecords(request, new RecordSource.ReadResult(recentChunks, 0), false);
-      RecordChunk.releaseAll(recentChunks);
-    } else {
-      queue.addRequest(request);
-      for (Policy policy : Policy.values()) {
-        startDiskRead(policy);
+  /** Ends in one call of the subscription's {@code onReadCompleted}, {@code resumeRead} or {@code refuseRead}. */
+  void startRead(PendingRead read) {
+    BlockCursor.Fetch fetch = read.fetch();
+    if (fetch != null && getBlocks().isStored(fetch.position())) {
+      if (getBlocks().isPositionCached(fetch.position())) {
+        getBlocks().readStoredEntries(fetch.position(), read.maxBytes(), result -> deliverChunks(read, result, true));
+      } else {
+        positionReads.addRead(read, fetch.position());
+      }
+    } else if (checkRead(read, read.offset())) {
+      if (fetch == null) {
+        readFromOffset(read);
+      } else {
+        findBlock(read, fetch.position());
       }
     }
   }
 
-  /** Fails the subscription if it may not read {@code offset}, and returns whether it may. */
-  boolean checkOffset(Subscription subscription, long offset) {
+  /** Returns whether {@code subscription} may read {@code offset}. If not, {@code onRefused} gets the reason. */
+  boolean checkOffset(Subscription subscription, long offset, Consumer<Failure> onRefused) {
     String consumerName = subscription.getRequest().consumerName();
     Optional<Failure> failure = source.checkRead(offset, consumerName);
-    failure.ifPresent(refusal -> source.explainRefusal(offset, consumerName, refusal, subscription::fail));
+    failure.ifPresent(refusal -> source.explainRefusal(offset, consumerName, refusal, onRefused));
     return failure.isEmpty();
   }
 
   void close() {
-    recentReads.clear();
+    offsetReads.close();
+    positionReads.close();
   }
 
   void cancelRead(Subscription subscription) {
-    queue.removeRequest(subscription);
+    offsetReads.cancelRead(subscription);
+    positionReads.cancelRead(subscription);
   }
 
   /** Returns when {@link #checkTimeout} would fail the waiting readers. */
   OptionalLong getDeadlineNanos() {
-    if (queue.isEmpty()) {
-      return OptionalLong.empty();
-    }
-    long timeoutNanos = context.readTimeout().toNanos();
-    return readStartNanos.values().stream().mapToLong(startNanos -> startNanos + timeoutNanos)
-        .reduce(Deadlines::selectEarlier);
+    return Deadlines.findEarliest(offsetReads.getDeadlineNanos(), positionReads.getDeadlineNanos());
   }
 
   /** Sends the waiting readers elsewhere if the disk is blocked. */
   void checkTimeout(long nowNanos) {
-    if (Deadlines.isDue(getDeadlineNanos(), nowNanos)) {
-      queue.removeAllRequests().forEach(request -> request.reader().fail(source.createUnavailableFailure()));
+    for (DiskReads reads : List.of(offsetReads, positionReads)) {
+      reads.removeExpiredReads(nowNanos).forEach(read -> read.subscription().fail(source.createUnavailableFailure()));
     }
   }
 
-  private void retryRead(Subscription subscription, long offset, boolean canRetry) {
+  private BlockSource getBlocks() {
+    return source.findBlockSource().orElseThrow();
+  }
+
+  private boolean checkRead(PendingRead read, long offset) {
+    return checkOffset(read.subscription(), offset, failure -> read.subscription().refuseRead(read, failure));
+  }
+
+  /** Continues a request whose position is unknown or no longer stored, from its offset. */
+  private void findBlock(PendingRead read, long position) {
+    long endOffset = source.getVisibleOffset();
+    if (read.offset() >= endOffset) {
+      long epochId = source.findLeaderEpochId(endOffset);
+      long endPosition = getBlocks().getVisiblePosition();
+      deliverChunks(read, new ReadResult(List.of(new RecordChunk(endOffset, endOffset, epochId, Unpooled.EMPTY_BUFFER,
+          new RecordChunk.Span(endPosition, endPosition, epochId))), 0), false);
+    } else if (!getBlocks().readArchivedEntries(position, read.offset(),
+        result -> deliverChunks(read, result, false))) {
+      readFromOffset(read);
+    }
+  }
+
+  private void readFromOffset(PendingRead read) {
+    Subscription subscription = read.subscription();
+    long offset = read.offset();
+    if (subscription.isStriped() && offset < source.getMinStripeOffset()) {
+      subscription.fail(source.createUnavailableFailure());
+    } else if (!source.prepareRead(offset, canRetry -> retryRead(read, canRetry))) {
+      subscription.getEventLoop().execute(subscription::onReadDeferred);
+    } else if (source.isCached(offset)) {
+      boolean hasSingleCopy = source.hasSingleCopy(offset);
+      source.readRecords(offset, read.maxBytes(), result -> deliverChunks(read, result, hasSingleCopy));
+    } else {
+      offsetReads.addRead(read, offset);
+    }
+  }
+
+  private void retryRead(PendingRead read, boolean canRetry) {
+    Subscription subscription = read.subscription();
     if (canRetry) {
       // The source keeps the records for a reader that advances, which this one could not while it waited.
-      subscription.getPosition().update(offset, context.eventLoop().getNanoTime());
+      subscription.getPosition().update(read.offset(), context.eventLoop().getNanoTime());
       subscription.getEventLoop().execute(subscription::resumeRead);
-    } else if (checkOffset(subscription, offset)) {
+    } else if (checkRead(read, read.offset())) {
       subscription.fail(source.createUnavailableFailure());
     }
   }
 
-  private void startDiskRead(Policy policy) {
-    if (busyPolicies.contains(policy)) {
+  private void deliverChunks(PendingRead read, ReadResult result, boolean isCached) {
+    Subscription subscription = read.subscription();
+    if (!checkRead(read, findFirstOffset(read, result.chunks()))) {
       return;
     }
-    queue.startRead(policy).ifPresent(request -> {
-      busyPolicies.add(policy);
-      readStartNanos.put(policy, context.eventLoop().getNanoTime());
-      source.readRecords(request.offset(), request.maxBytes(), result -> {
-        recentReads.addRead(result, request.reader().getQuota(), getReaderCount.getAsInt());
-        completeDiskRead(policy, result);
-      });
-    });
-  }
-
-  private void completeDiskRead(Policy policy, RecordSource.ReadResult result) {
-    readStartNanos.remove(policy);
-    List<RecordChunk> chunks = result.chunks();
-    long endOffset = chunks.isEmpty() ? 0 : chunks.getLast().endOffset();
-    queue.completeRead(policy, endOffset).forEach(request -> deliverRecords(request, result, false));
-    long delayNanos = context.catchUpBudget().chargeRead(result.readBytes(), context.eventLoop().getNanoTime());
-    context.eventLoop().schedule(delayNanos, () -> context.guardedExecutor().execute(() -> {
-      busyPolicies.remove(policy);
-      startDiskRead(policy);
-    }));
-  }
-
-  private void deliverRecords(Request<Subscription> request, RecordSource.ReadResult result, boolean isCached) {
-    Subscription subscription = request.reader();
-    if (!checkOffset(subscription, request.offset())) {
-      return;
-    }
-    List<RecordChunk> chunks = result.chunks().stream().filter(chunk -> chunk.endOffset() > request.offset())
-        .map(chunk -> chunk.retainFrom(request.offset())).toList();
+    List<RecordChunk> chunks = read.fetch() != null
+        ? RecordChunk.retainPrefix(result.chunks(), Integer.MAX_VALUE)
+        : result.chunks().stream().filter(chunk -> chunk.endOffset() > read.offset())
+            .map(chunk -> chunk.retainFrom(read.offset())).toList();
     if (chunks.isEmpty()) {
       // The record exists but is damaged or not stored here, so another source must serve it.
-      subscription.fail(result.failure().orElseGet(source::createUnavailableFailure));
+      subscription.refuseRead(read, result.failure().orElseGet(source::createUnavailableFailure));
     } else {
-      ReadResponse.Records header = FanOut.createRecordsHeader(source);
-      subscription.getEventLoop().execute(() -> subscription.onReadCompleted(chunks, header, isCached));
+      SourceState state = SourceState.capture(source);
+      subscription.getEventLoop().execute(() -> subscription.onReadCompleted(read, chunks, state, isCached));
     }
+  }
+
+  /** A request for blocks may name an offset far below its position, which the floor may have passed since. */
+  private static long findFirstOffset(PendingRead read, List<RecordChunk> chunks) {
+    if (read.fetch() == null || chunks.isEmpty()) {
+      return read.offset();
+    }
+    RecordChunk first = chunks.getFirst();
+    long skippedBytes = read.fetch().position() - first.getSpan().fromPosition();
+    return skippedBytes < 0
+        ? read.offset()
+        : Math.max(read.offset(), skippedBytes == 0 ? first.firstOffset() : first.endOffset());
   }
 }

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import java.util.function.Predicate;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ final class DiskReadQueue<R> {
     LOWEST_OFFSET, LONGEST_WAIT
   }
 
-  /** A reader's next offset, and the most bytes that it can take. */
+  /** A reader's next offset or position, and the most bytes that it can take. */
   record Request<R>(R reader, long offset, int maxBytes) {}
 
   private final SequencedMap<R, Request<R>> requests = new LinkedHashMap<>();
@@ -35,8 +36,8 @@ final class DiskReadQueue<R> {
     requests.putLast(request.reader(), request);
   }
 
-  void removeRequest(R reader) {
-    requests.remove(reader);
+  void removeRequests(Predicate<R> selects) {
+    requests.keySet().removeIf(selects);
   }
 
   /** Chooses the request to read next, if one is not being read already. It stays queued until a read covers it. */

@@ -45,6 +45,8 @@ public final class FanOut {
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
+  /** The subscriptions that opened with credit. The others fetch blocks, and take nothing from a push but its end. */
+  private int pushedCount;
   private int remainingLingerCheckCount;
   private long publishedOffset;
   private long stripeExpiryOffset;
@@ -147,15 +149,15 @@ public final class FanOut {
     }
     nextPublishNanos = groups.isEmpty()
         ? now
-        : now + Math.clamp(subscriptionCount * INTERVAL_NANOS_PER_READER, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+        : now + Math.clamp(pushedCount * INTERVAL_NANOS_PER_READER, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     unpublishedBytes = 0;
     publishedOffset = visibleOffset;
     List<RecordChunk> chunks =
-        subscriptionCount < MIN_JOINING_READER_COUNT ? unpublished : ChunkJoiner.joinChunks(unpublished);
+        pushedCount < MIN_JOINING_READER_COUNT ? unpublished : ChunkJoiner.joinChunks(unpublished);
     unpublished = new ArrayList<>();
     long retainedStripeOffset = Math.min(visibleOffset, stripeExpiryOffset);
     for (SubscriberGroup group : groups.values()) {
-      group.publish(chunks, createRecordsHeader(source), retainedStripeOffset);
+      group.publish(chunks, SourceState.capture(source), retainedStripeOffset);
     }
     RecordChunk.releaseAll(chunks);
     forwardedStripes.releaseBelow(retainedStripeOffset);
@@ -195,8 +197,8 @@ public final class FanOut {
   }
 
   /** Reads for a subscriber that is behind. May be called from any thread. */
-  void submitRead(Subscription subscription, long fromOffset, long creditBytes) {
-    context.guardedExecutor().execute(() -> backlog.readRecords(subscription, fromOffset, creditBytes));
+  void submitRead(PendingRead read) {
+    context.guardedExecutor().execute(() -> backlog.startRead(read));
   }
 
   /** May be called from any thread. */
@@ -204,6 +206,7 @@ public final class FanOut {
     context.guardedExecutor().execute(() -> {
       backlog.cancelRead(subscription);
       subscriptionCount--;
+      pushedCount -= subscription.getRequest().creditBytes() > 0 ? 1 : 0;
       readerPositions.removePosition(subscription.getPosition());
       remainingLingerCheckCount = READER_LINGER_CHECK_COUNT;
       if (group.countRemoval() == 0) {
@@ -219,10 +222,6 @@ public final class FanOut {
     return new FilteredSender(subscription,
         new BatchFilter(subscription.getRequest().filter(), startOffset, decompressedBatches), context.filterExecutor(),
         sendMessage);
-  }
-
-  static ReadResponse.Records createRecordsHeader(RecordSource source) {
-    return new ReadResponse.Records(source.getVisibleOffset(), source.isLeader());
   }
 
   private long findMinStripeOffset(Subscription subscription) {
@@ -265,8 +264,9 @@ public final class FanOut {
         && request.fromOffset() > source.getVersion().restoredEndOffset().orElse(Long.MAX_VALUE)) {
       subscription.fail(
           Failure.createAmbiguousOffset(startOffset, source.getVersion().restoredEndOffset().orElseThrow()));
-    } else if (backlog.checkOffset(subscription, startOffset)) {
+    } else if (backlog.checkOffset(subscription, startOffset, subscription::fail)) {
       subscriptionCount++;
+      pushedCount += request.creditBytes() > 0 ? 1 : 0;
       if (!subscription.isOpenedByPeer()) {
         subscription.getPosition().update(startOffset, context.eventLoop().getNanoTime());
         readerPositions.addPosition(subscription.getPosition());
@@ -279,7 +279,8 @@ public final class FanOut {
       groups.computeIfAbsent(subscription.getEventLoop(), this::createGroup)
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),
-              Optional.of(version), true, findMinStripeOffset(subscription)));
+              Optional.of(version), true, findMinStripeOffset(subscription),
+ source.findBlockSource().map(BlockSource::getVisiblePosition)));
     }
   }
 }

@@ -29,13 +29,15 @@ final class RecentReads {
     }
   }
 
+  private final RecordChunk.Key key;
   private final ReadContext context;
   /** The least recently used first. */
   private final SequencedSet<Read> reads = new LinkedHashSet<>();
   private long usedBytes;
   private boolean checkScheduled;
 
-  RecentReads(ReadContext context) {
+  RecentReads(RecordChunk.Key key, ReadContext context) {
+    this.key = key;
     this.context = context;
   }
 
@@ -54,13 +56,13 @@ final class RecentReads {
     scheduleIdleCheck();
   }
 
-  /** Returns unretained consecutive chunks, the first of which holds {@code offset}, or none. */
-  List<RecordChunk> findChunks(long offset) {
+  /** Returns unretained consecutive chunks, the first of which holds {@code start}, or none. */
+  List<RecordChunk> findChunks(long start) {
     for (Read read : reads) {
-      if (read.chunks.getFirst().firstOffset() <= offset && offset < read.chunks.getLast().endOffset()) {
+      if (key.getStart(read.chunks.getFirst()) <= start && start < key.getEnd(read.chunks.getLast())) {
         read.usedSinceCheck = true;
         reads.addLast(read);
-        return read.chunks.stream().dropWhile(chunk -> chunk.endOffset() <= offset).toList();
+        return read.chunks.stream().dropWhile(chunk -> key.getEnd(chunk) <= start).toList();
       }
     }
     return List.of();

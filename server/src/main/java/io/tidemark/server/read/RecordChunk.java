@@ -1,5 +1,7 @@
 package io.tidemark.server.read;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.stripe.Slots;
@@ -12,8 +14,40 @@ import java.util.List;
  *
  * @param leaderEpochId that of the record before {@code endOffset}
  * @param slotMask the slots whose batches are present; all of them, except in {@link FanOut#forwardStripe}
+ * @param span present in the results of a source that serves blocks
  */
-public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches, long slotMask) {
+public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches, long slotMask,
+    @Nullable Span span) {
+  /**
+   * The positions of the one entry whose records a chunk has.
+   *
+   * @param previousLeaderEpochId that of the record before {@code firstOffset}
+   */
+  public record Span(long fromPosition, long endPosition, long previousLeaderEpochId) {}
+
+  /** What a read's start measures. */
+  enum Key {
+    OFFSET, POSITION;
+
+    long getStart(RecordChunk chunk) {
+      return this == OFFSET ? chunk.firstOffset() : chunk.getSpan().fromPosition();
+    }
+
+    long getEnd(RecordChunk chunk) {
+      return this == OFFSET ? chunk.endOffset() : chunk.getSpan().endPosition();
+    }
+  }
+
+  /** Creates a chunk of some slots. */
+  public RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches, long slotMask) {
+    this(firstOffset, endOffset, leaderEpochId, batches, slotMask, null);
+  }
+
+  /** Creates the chunk of one entry. */
+  public RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches, Span span) {
+    this(firstOffset, endOffset, leaderEpochId, batches, Slots.ALL, span);
+  }
+
   /** Creates a chunk without gaps. */
   public RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches) {
     this(firstOffset, endOffset, leaderEpochId, batches, Slots.ALL);
@@ -39,6 +73,15 @@ public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, 
     return prefix;
   }
 
+  Span getSpan() {
+    return Objects.requireNonNull(span);
+  }
+
+  /** Returns the base offset of the batch that holds {@code offset}, or {@code endOffset} if none does. */
+  long findBatchOffset(long offset) {
+    return offset >= endOffset ? endOffset : RecordBatches.getBaseOffset(batches, findBatchIndex(offset));
+  }
+
   /** Like {@link #sliceFrom}, but retains the view. */
   RecordChunk retainFrom(long fromOffset) {
     batches.retain();
@@ -47,11 +90,16 @@ public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, 
 
   /** Returns a view without the batches before {@code fromOffset}, which is below {@code endOffset}. */
   RecordChunk sliceFrom(long fromOffset) {
-    int index = batches.readerIndex();
-    while (RecordBatches.getEndOffset(batches, index) <= fromOffset) {
-      index += RecordBatches.getSize(batches, index);
-    }
+    int index = findBatchIndex(fromOffset);
     return new RecordChunk(Math.max(fromOffset, firstOffset), endOffset, leaderEpochId,
         batches.slice(index, batches.writerIndex() - index));
+  }
+
+  private int findBatchIndex(long offset) {
+    int index = batches.readerIndex();
+    while (RecordBatches.getEndOffset(batches, index) <= offset) {
+      index += RecordBatches.getSize(batches, index);
+    }
+    return index;
   }
 }

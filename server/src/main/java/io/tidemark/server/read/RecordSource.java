@@ -42,6 +42,11 @@ public interface RecordSource {
     }
   }
 
+  /** Returns the same records by position, if the source serves blocks. */
+  default Optional<BlockSource> findBlockSource() {
+    return Optional.empty();
+  }
+
   /** Returns the lowest readable offset. */
   Floor getFloor();
 

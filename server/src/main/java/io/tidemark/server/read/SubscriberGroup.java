@@ -50,11 +50,11 @@ final class SubscriberGroup {
     return --memberCount;
   }
 
-  void publish(List<RecordChunk> chunks, ReadResponse.Records header, long retainedStripeOffset) {
+  void publish(List<RecordChunk> chunks, SourceState state, long retainedStripeOffset) {
     chunks.forEach(chunk -> chunk.batches().retain());
     eventLoop.execute(() -> {
       for (Subscription subscription : subscriptions) {
-        subscription.offerRecords(chunks, header);
+        subscription.offerRecords(chunks, state);
       }
       RecordChunk.releaseAll(chunks);
       forwardedStripes.releaseBelow(retainedStripeOffset);

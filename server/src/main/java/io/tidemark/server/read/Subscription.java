@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One reader's position and credit, owned by its connection's event loop. A reader at the end of the log is sent the
- * buffers that all such readers share; one that is behind asks the source for records until it has caught up.
+ * buffers that all such readers share; one that is behind asks the source for records until it has caught up. One
+ * that fetches blocks is sent only what it requests.
  */
 public final class Subscription {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
@@ -51,6 +53,8 @@ public final class Subscription {
 
   private @Nullable SubscriberGroup group;
   private @Nullable FilteredSender filteredSender;
+  /** Present from the first request for blocks. */
+  private @Nullable BlockCursor blocks;
   /** Absent while the reader takes the whole stream. */
   private volatile @Nullable StripeCursor stripe;
   /** In a stripe, the lowest offset of any slot. */
@@ -59,11 +63,11 @@ public final class Subscription {
   private boolean hasMissedStripe;
   private boolean hasExhaustedCredit;
   private long visibleOffset;
+  private long visiblePosition = SourceState.NO_POSITION;
   private long currentUntilNanos;
   private long creditBytes;
   /** Set from the request for a read's memory until the read completes. */
   private MemoryQuota.@Nullable Reservation readReservation;
-  private int readBytes;
   /** An entry is read whole, so a read can be larger than requested. */
   private long lastReadBytes;
   private volatile boolean retryScheduled;
@@ -85,6 +89,23 @@ public final class Subscription {
     readIfBehind();
   }
 
+  public void fetchBlocks(StreamControl.FetchBlocks fetch) {
+    blocks = blocks == null ? new BlockCursor() : blocks;
+    if (visiblePosition == SourceState.NO_POSITION || filteredSender != null || !blocks.addFetch(fetch)) {
+      fail(Failure.of(ErrorCode.INVALID_ARGUMENT, fetch + " needs an open, unfiltered subscription to a source of"
+          + " blocks, a range and an offset from 0, an unused fetchId, and at most "
+          + StreamControl.FetchBlocks.MAX_OPEN_COUNT + " open requests"));
+    } else {
+      readIfBehind();
+    }
+  }
+
+  public void cancelFetch(long fetchId) {
+    if (blocks != null) {
+      blocks.removeFetch(fetchId);
+    }
+  }
+
   public void assignSlots(StreamControl.AssignSlots slots) {
     if (group == null || slots.fromOffset() < 0 || filteredSender != null || slots.blockBits() < 0
         || slots.blockBits() > Slots.MAX_BLOCK_BITS || stripe != null && stripe.getBlockBits() != slots.blockBits()) {
@@ -104,6 +125,22 @@ public final class Subscription {
   /** Ends the subscription with an error, in a later task. May be called from any thread. */
   public void fail(Failure failure) {
     getEventLoop().execute(() -> failImmediately(failure));
+  }
+
+  /** Ends the request for blocks that {@code read} continues, or else the subscription. Callable from any thread. */
+  void refuseRead(PendingRead read, Failure failure) {
+    getEventLoop().execute(() -> {
+      if (blocks == null || closed) {
+        failImmediately(failure);
+        return;
+      }
+      if (read.fetch() != null && blocks.isOpen(read.fetch())) {
+        blocks.removeFetch(read.fetch().fetchId());
+        connection.send(requestId, new ReadResponse.FetchRefused(read.fetch().fetchId(), failure, Optional.empty()));
+      }
+      onReadDeferred();
+      resumeRead();
+    });
   }
 
   void failImmediately(Failure failure) {
@@ -161,6 +198,7 @@ public final class Subscription {
     group = owner;
     nextOffset = opening.startOffset();
     visibleOffset = opening.endOffset();
+    visiblePosition = opening.endPosition().orElse(SourceState.NO_POSITION);
     if (!request.filter().matchesAll()) {
       filteredSender = owner.getFanOut().createFilteredSender(this, nextOffset, this::sendFilteredMessage);
     }
@@ -169,12 +207,12 @@ public final class Subscription {
   }
 
   /** Sends those of {@code chunks} that continue the subscription, as far as the credit and the memory go. */
-  void offerRecords(List<RecordChunk> chunks, ReadResponse.Records header) {
-    if (nextOffset >= visibleOffset) {
+  void offerRecords(List<RecordChunk> chunks, SourceState state) {
+    if (blocks == null ? nextOffset >= visibleOffset : blocks.selectFetch(visibleOffset, visiblePosition) == null) {
       currentUntilNanos = getEventLoop().getNanoTime() + CURRENT_GRACE_NANOS;
     }
-    visibleOffset = Math.max(visibleOffset, header.visibleOffset());
-    pushChunks(chunks, header);
+    recordState(state);
+    pushChunks(chunks, new ReadResponse.Records(state.visibleOffset(), state.isLeader()));
     readIfBehind();
   }
 
@@ -190,7 +228,7 @@ public final class Subscription {
   }
 
   private void pushChunks(Collection<RecordChunk> chunks, ReadResponse.Records header) {
-    if (readReservation != null || closed || isBackedUp()) {
+    if (readReservation != null || closed || blocks != null || isBackedUp()) {
       return;
     }
     List<RecordChunk> selected = selectChunks(chunks);
@@ -205,8 +243,8 @@ public final class Subscription {
   }
 
   /** {@code isCached} is whether other readers get the same buffers for these offsets. */
-  void onReadCompleted(List<RecordChunk> chunks, ReadResponse.Records header, boolean isCached) {
-    visibleOffset = Math.max(visibleOffset, header.visibleOffset());
+  void onReadCompleted(PendingRead read, List<RecordChunk> chunks, SourceState state, boolean isCached) {
+    recordState(state);
     MemoryQuota.Reservation reservation = readReservation;
     readReservation = null;
     if (reservation != null) {
@@ -218,14 +256,18 @@ public final class Subscription {
       }
       if (reservation.isGranted()) {
         reservation.resize(lastReadBytes);
-        List<RecordChunk> selected = selectChunks(chunks);
-        if (isCached) {
-          shareChunks(selected, reservation);
+        if (blocks != null) {
+          sendParts(blocks, read.fetch(), chunks, reservation);
+        } else {
+          List<RecordChunk> selected = selectChunks(chunks);
+          if (isCached) {
+            shareChunks(selected, reservation);
+          }
+          sendChunks(selected, new ReadResponse.Records(state.visibleOffset(), state.isLeader()), reservation);
         }
-        sendChunks(selected, header, reservation);
         readIfBehind();
       } else {
-        readWhenGranted(reservation);
+        readWhenGranted(read, reservation);
       }
     }
     RecordChunk.releaseAll(chunks);
@@ -241,6 +283,42 @@ public final class Subscription {
   void resumeRead() {
     readReservation = null;
     readIfBehind();
+  }
+
+  private void recordState(SourceState state) {
+    visibleOffset = Math.max(visibleOffset, state.visibleOffset());
+    visiblePosition = Math.max(visiblePosition, state.visiblePosition());
+  }
+
+  /** Like {@link #sendChunks}. The read may have begun before {@code fetch} was cancelled, or before any request. */
+  private void sendParts(BlockCursor cursor, BlockCursor.@Nullable Fetch fetch, List<RecordChunk> chunks,
+      MemoryQuota.Reservation reservation) {
+    List<BlockCursor.Part> parts =
+        fetch != null && cursor.isOpen(fetch) ? BlockCursor.createParts(fetch, chunks, creditBytes) : List.of();
+    long sizeBytes = parts.stream().mapToLong(BlockCursor.Part::sizeBytes).sum();
+    if (fetch == null || parts.isEmpty() || !ReadMeter.admitRecords(connection, sizeBytes)) {
+      reservation.close();
+      return;
+    }
+    cursor.recordSent(fetch, parts.getLast().header());
+    creditBytes -= sizeBytes;
+    if (sizeBytes == 0) {
+      reservation.close();
+    } else {
+      unsentCount.incrementAndGet();
+      reservation.watchProgress(connection::getSendProgress, connection::close);
+    }
+    long remainingBytes = sizeBytes;
+    for (BlockCursor.Part part : parts) {
+      List<ByteBuf> payload = new ArrayList<>();
+      part.batches().forEach(batches -> payload.add(batches.slice().retain()));
+      remainingBytes -= part.sizeBytes();
+      if (remainingBytes == 0 && !payload.isEmpty()) {
+        payload.add(reservation.attachTo(payload.removeLast(), this::onChunksSent));
+      }
+      connection.send(requestId,
+          new ReadResponse.BlockData(fetch.fetchId(), part.header(), visibleOffset, visiblePosition), payload);
+    }
   }
 
   private boolean sendsCopies() {
@@ -374,17 +452,22 @@ public final class Subscription {
     if (group == null || closed || readReservation != null || creditBytes <= 0) {
       return;
     }
-    if (isBackedUp() && (nextOffset < visibleOffset || hasMissedStripe)) {
+    BlockCursor.Fetch fetch = blocks == null ? null : blocks.selectFetch(visibleOffset, visiblePosition);
+    boolean isBehind = blocks == null ? nextOffset < visibleOffset : fetch != null;
+    if (isBackedUp() && (isBehind || hasMissedStripe)) {
       scheduleRetry();
-    } else if (nextOffset < visibleOffset) {
+    } else if (isBehind) {
       if (stripe != null) {
         nextOffset = stripe.skipOtherBlocks(visibleOffset);
       }
-      readBytes = quota.isUnderPressure()
+      int readBytes = quota.isUnderPressure()
           ? BacklogReader.MIN_READ_BYTES
           : Math.clamp(stripe == null ? creditBytes : stripe.estimateReadBytes(creditBytes),
               BacklogReader.MIN_READ_BYTES, BacklogReader.MAX_READ_BYTES);
-      readWhenGranted(reserveMemory(Math.max(readBytes, lastReadBytes)));
+      PendingRead read = fetch == null
+          ? new PendingRead(this, nextOffset, null, readBytes)
+          : new PendingRead(this, fetch.fromOffset(), fetch, (int) Math.min(readBytes, fetch.getRemainingBytes()));
+      readWhenGranted(read, reserveMemory(Math.max(read.maxBytes(), lastReadBytes)));
     }
   }
 
@@ -406,12 +489,10 @@ public final class Subscription {
     }
   }
 
-  private void readWhenGranted(MemoryQuota.Reservation reservation) {
+  private void readWhenGranted(PendingRead read, MemoryQuota.Reservation reservation) {
     readReservation = reservation;
     FanOut fanOut = Objects.requireNonNull(group).getFanOut();
-    long offset = nextOffset;
-    int maxBytes = readBytes;
-    reservation.runWhenGranted(() -> fanOut.submitRead(this, offset, maxBytes));
+    reservation.runWhenGranted(() -> fanOut.submitRead(read));
   }
 
   private static long sumBytes(List<RecordChunk> chunks) {

@@ -27,7 +27,17 @@ final class ArchivedRecordSource extends ReplicaRecordSource {
       super.readRecords(offset, maxBytes, onRead);
       return;
     }
-    archive.readEntries(offset, maxBytes, entries -> deliverEntries(entries, onRead),
+    archive.readEntries(offset, maxBytes, entries -> deliverEntries(entries, ReplicaRecordSource::hasRecords, onRead),
         failure -> onRead.accept(new ReadResult(List.of(), 0, Optional.of(failure))));
+  }
+
+  @Override
+  public boolean readArchivedEntries(long position, long minOffset, Consumer<ReadResult> onRead) {
+    if (!archive.isArchiveOnly(minOffset)) {
+      return false;
+    }
+    archive.readEntriesAtPosition(position, minOffset, entries -> deliverEntries(entries, _ -> true, onRead),
+        failure -> onRead.accept(new ReadResult(List.of(), 0, Optional.of(failure))));
+    return true;
   }
 }

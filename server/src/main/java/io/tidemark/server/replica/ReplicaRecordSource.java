@@ -1,5 +1,8 @@
 package io.tidemark.server.replica;
 
+import java.util.function.Predicate;
+import io.tidemark.server.read.BlockSource;
+import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryType;
@@ -16,7 +19,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The applied records of a replica. */
-class ReplicaRecordSource implements RecordSource {
+abstract class ReplicaRecordSource implements RecordSource, BlockSource {
   private final Replica replica;
   private final RaftReplica raft;
   private long lastVisibleIndex;
@@ -29,12 +32,44 @@ class ReplicaRecordSource implements RecordSource {
     raft = replica.getRaft();
   }
 
-  /** Returns a retained view of the records of an applied data entry. */
+  /** Returns a retained view of the records of an applied entry. */
   RecordChunk retainChunk(Entry entry) {
     long firstOffset = entry.header().firstOffset();
     long endOffset = entry.header().getEndOffset();
+    long position = entry.header().bytePosition();
     return new RecordChunk(firstOffset, endOffset, findLeaderEpochId(endOffset),
-        DataEntries.retainBatches(entry, firstOffset));
+        hasRecords(entry) ? DataEntries.retainBatches(entry, firstOffset) : Unpooled.EMPTY_BUFFER,
+        new RecordChunk.Span(position, position + entry.getSize(), findLeaderEpochId(firstOffset)));
+  }
+
+  static boolean hasRecords(Entry entry) {
+    return entry.header().type() == EntryType.DATA;
+  }
+
+  @Override
+  public Optional<BlockSource> findBlockSource() {
+    return Optional.of(this);
+  }
+
+  @Override
+  public long getVisiblePosition() {
+    return raft.getWatermarks().getVisible().tail().bytePosition();
+  }
+
+  @Override
+  public boolean isStored(long position) {
+    return position >= raft.getSegments().getFirstStart().bytePosition();
+  }
+
+  @Override
+  public boolean isPositionCached(long position) {
+    return raft.isCached(new ReadTarget(ReadTarget.Key.POSITION, position));
+  }
+
+  @Override
+  public void readStoredEntries(long position, int maxBytes, Consumer<ReadResult> onRead) {
+    raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.POSITION, position), maxBytes,
+        entries -> deliverEntries(entries, _ -> true, onRead));
   }
 
   @Override
@@ -90,12 +125,12 @@ class ReplicaRecordSource implements RecordSource {
   @Override
   public void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead) {
     raft.readVisibleEntries(new ReadTarget(ReadTarget.Key.OFFSET, offset), maxBytes,
-        entries -> deliverEntries(entries, onRead));
+        entries -> deliverEntries(entries, ReplicaRecordSource::hasRecords, onRead));
   }
 
-  final void deliverEntries(List<Entry> entries, Consumer<ReadResult> onRead) {
+  final void deliverEntries(List<Entry> entries, Predicate<Entry> selects, Consumer<ReadResult> onRead) {
     List<RecordChunk> chunks =
-        entries.stream().filter(entry -> entry.header().type() == EntryType.DATA).map(this::retainChunk).toList();
+        entries.stream().filter(selects).map(this::retainChunk).toList();
     try {
       onRead.accept(new ReadResult(chunks, entries.stream().mapToLong(Entry::getSize).sum()));
     } finally {

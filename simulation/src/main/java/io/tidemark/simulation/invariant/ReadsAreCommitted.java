@@ -11,7 +11,7 @@ final class ReadsAreCommitted extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
     // FilteredReader checks the batches that a filter has built.
-    if (response instanceof ReadResponse.Records
+    if (response instanceof ReadResponse.BlockData || response instanceof ReadResponse.Records
         && !(request.message() instanceof LogRequest.Subscribe subscribe && !subscribe.filter().matchesAll())) {
       for (int start = 0; start < payload.writerIndex(); start += RecordBatches.getSize(payload, start)) {
         long baseOffset = RecordBatches.getBaseOffset(payload, start);

@@ -24,6 +24,8 @@ public final class EntryScan {
 
   /** A scrub counts a shared entry as at least this size, so that its rate also bounds the number of reads. */
   private static final int MIN_SCRUBBED_ENTRY_BYTES = 32 << 10;
+  /** What a read by position transfers beyond its limit, so that its last entry seldom needs another transfer. */
+  private static final int LAST_ENTRY_BYTES = 32 << 10;
   private static final Logger LOGGER = LoggerFactory.getLogger(EntryScan.class);
 
   /** What to read. With {@code verifyMetadata}, a read from a segment's start uses no cached header or index. */
@@ -165,8 +167,14 @@ public final class EntryScan {
       throws IOException {
     for (nextIndex = scanner.getTail().getIndex() + 1; nextIndex <= Math.min(endIndex,
         request.maxIndex()); nextIndex++) {
-      // Most of another transfer would exceed maxBytes and be discarded.
-      if (!entries.isEmpty() && entryBytes >= request.maxBytes() / 2 && !scanner.isNextFrameBuffered()) {
+      if (request.target().key() == ReadTarget.Key.POSITION) {
+        long remainingBytes = request.target().value() + request.maxBytes() - scanner.getTail().bytePosition();
+        if (remainingBytes <= 0 && !entries.isEmpty()) {
+          return;
+        }
+        scanner.setReadAheadBytes(remainingBytes + LAST_ENTRY_BYTES);
+      } else if (!entries.isEmpty() && entryBytes >= request.maxBytes() / 2 && !scanner.isNextFrameBuffered()) {
+        // Most of another transfer would exceed maxBytes and be discarded.
         return;
       }
       Entry entry = scanner.readEntry();
@@ -174,7 +182,7 @@ public final class EntryScan {
         damagedIndex = nextIndex;
         return;
       }
-      if (!entries.isEmpty() && entryBytes + entry.getSize() > request.maxBytes()) {
+      if (!entries.isEmpty() && request.target().exceedsLimit(entry.header(), entryBytes, request.maxBytes())) {
         return;
       }
       if (!entries.isEmpty() || request.target().selects(entry.header())) {

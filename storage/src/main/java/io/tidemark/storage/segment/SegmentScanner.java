@@ -22,7 +22,7 @@ public final class SegmentScanner implements AutoCloseable {
   private final Segment segment;
   private final int salt;
   private final long fileBytes;
-  private final long readAheadBytes;
+  private long readAheadBytes;
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
   private long bufferPosition;
   private LogTail tail;
@@ -50,6 +50,11 @@ public final class SegmentScanner implements AutoCloseable {
   /** Returns the end of the log after the last entry read. */
   public LogTail getTail() {
     return tail;
+  }
+
+  /** Changes how much the next transfer reads, unless a frame needs more. */
+  void setReadAheadBytes(long sizeBytes) {
+    readAheadBytes = Math.min(sizeBytes, Blocks.MAX_TRANSFER_BYTES);
   }
 
   /** Returns whether the next frame can be read without I/O. */

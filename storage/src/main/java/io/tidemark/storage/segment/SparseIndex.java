@@ -10,7 +10,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * The positions in one segment where a scan can begin, searchable by index and offset. Any prefix of the complete
+ * The positions in one segment where a scan can begin, searchable by any {@link ReadTarget}. Any prefix of the complete
  * list is valid, so a lost index starts empty and grows as the segment is read.
  */
 public final class SparseIndex {
@@ -37,6 +37,7 @@ public final class SparseIndex {
     return switch (target.key()) {
       case INDEX -> tail.getIndex() < target.value();
       case OFFSET -> tail.getEndOffset() <= target.value();
+      case POSITION -> tail.bytePosition() <= target.value();
     };
   }
 

@@ -24,7 +24,7 @@ class ReplicaStoreTest {
     List<Entry> entries = fixture.appendSegments(LogTail.START, 3, 12, 40_000);
     fixture.restartProcess();
 
-    for (ReadTarget.Key key : ReadTarget.Key.values()) {
+    for (ReadTarget.Key key : List.of(ReadTarget.Key.INDEX, ReadTarget.Key.OFFSET)) {
       long firstValue = key == ReadTarget.Key.INDEX ? 1 : 0;
       for (long value = firstValue; value < 380; value++) {
         ReadTarget target = new ReadTarget(key, value);
@@ -34,6 +34,22 @@ class ReplicaStoreTest {
       }
     }
     assertThat(fixture.damagedEntries).isEmpty();
+  }
+
+  @Test
+  void readsEveryEntryThatCoversARangeOfPositions() throws IOException {
+    List<Entry> entries = fixture.appendSegments(LogTail.START, 1, 34, 40_000);
+    fixture.restartProcess();
+
+    for (long position = 0; position < entries.getLast().header().bytePosition(); position += 20_011) {
+      long fromPosition = position;
+      List<Entry> expected = entries.stream()
+          .filter(entry -> entry.header().getTailAfter().bytePosition() > fromPosition
+              && entry.header().bytePosition() < fromPosition + 150_000)
+          .toList();
+      assertThat(fixture.readEntries(ReadTarget.Key.POSITION, position, 34, 150_000)).as("position %s", position)
+          .isEqualTo(describeEntries(expected));
+    }
   }
 
   @Test
