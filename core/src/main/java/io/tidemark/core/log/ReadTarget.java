@@ -24,7 +24,7 @@ public record ReadTarget(Key key, long value) {
     };
   }
 
-  /** Returns whether a read of {@code maxBytes} that has some entries, of {@code readBytes}, ends before {@code next}. */
+  /** Returns whether a read that has entries of {@code readBytes} ends before {@code next}. */
   public boolean exceedsLimit(EntryHeader next, long readBytes, int maxBytes) {
     return key == Key.POSITION ? next.bytePosition() - value >= maxBytes : readBytes + next.getFrameBytes() > maxBytes;
   }

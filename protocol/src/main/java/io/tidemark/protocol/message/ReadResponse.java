@@ -95,12 +95,10 @@ public sealed interface ReadResponse extends Response {
   /**
    * Ends one {@link StreamControl.FetchBlocks}, but not its subscription.
    *
-   * @param failure that of a subscription at the same offset, such as {@code BELOW_FLOOR}; or {@code OVERLOADED} with a
-   *        {@code holderAddress}
-   * @param holderAddress a proxy that has asked this source for the same block
+   * @param failure that of a subscription at the same offset, such as {@code BELOW_FLOOR}
    */
   @WireTag(10)
-  record FetchRefused(long fetchId, Failure failure, Optional<Address> holderAddress) implements ReadResponse {}
+  record FetchRefused(long fetchId, Failure failure) implements ReadResponse {}
 
   @WireTag(129)
   record Version(LogVersion version) implements ReadResponse {}

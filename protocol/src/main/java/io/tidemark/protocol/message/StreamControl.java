@@ -1,8 +1,6 @@
 package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.codec.WireTag;
-import io.tidemark.protocol.model.Address;
-import java.util.Optional;
 
 /** Sent with the request id of a subscription. */
 public sealed interface StreamControl extends Message {
@@ -30,13 +28,10 @@ public sealed interface StreamControl extends Message {
    * @param fromPosition a position, or {@link #AT_OFFSET}
    * @param fromOffset the lowest offset that the sender needs; the source may omit the batches below it. The higher of
    *        it and a part's first offset is checked against the floor. A position in the archive is searched from here,
-   *        so it should be near
-   * @param holderAddress where the sender will serve these blocks to other proxies, if it does
-   * @param acceptsHolder whether a busy replica may name such a holder instead of sending a block again
+   *        and must be within 128 MiB
    */
   @WireTag(7)
-  record FetchBlocks(long fetchId, long fromPosition, long endPosition, long fromOffset,
-      Optional<Address> holderAddress, boolean acceptsHolder) implements StreamControl {
+  record FetchBlocks(long fetchId, long fromPosition, long endPosition, long fromOffset) implements StreamControl {
     /**
      * Selects the block that holds {@code fromOffset}, whatever {@code endPosition} is. The first part is trimmed, and
      * has the block's first position.
@@ -44,11 +39,6 @@ public sealed interface StreamControl extends Message {
     public static final long AT_OFFSET = -1;
     /** The most requests that a subscription may have open. */
     public static final int MAX_OPEN_COUNT = 1024;
-
-    /** Creates the request of a sender that has no peers. */
-    public FetchBlocks(long fetchId, long fromPosition, long endPosition, long fromOffset) {
-      this(fetchId, fromPosition, endPosition, fromOffset, Optional.empty(), false);
-    }
   }
 
   /** Ends a {@link FetchBlocks} without an answer. Parts that were already sent still arrive. */

@@ -1,5 +1,6 @@
 package io.tidemark.server.read;
 
+import io.tidemark.protocol.message.StreamControl.FetchBlocks;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.server.read.RecordSource.ReadResult;
@@ -39,7 +40,8 @@ final class BacklogReader {
     BlockCursor.Fetch fetch = read.fetch();
     if (fetch != null && getBlocks().isStored(fetch.position())) {
       if (getBlocks().isPositionCached(fetch.position())) {
-        getBlocks().readStoredEntries(fetch.position(), read.maxBytes(), result -> deliverChunks(read, result, true));
+        getBlocks().readStoredEntries(fetch.position(),
+ (int) Math.min(read.maxBytes(), fetch.endPosition() - fetch.position()), result -> deliverChunks(read, result, true));
       } else {
         positionReads.addRead(read, fetch.position());
       }
@@ -136,7 +138,7 @@ final class BacklogReader {
       return;
     }
     List<RecordChunk> chunks = read.fetch() != null
-        ? RecordChunk.retainPrefix(result.chunks(), Integer.MAX_VALUE)
+        ? retainRequestedChunks(read.fetch(), result.chunks())
         : result.chunks().stream().filter(chunk -> chunk.endOffset() > read.offset())
             .map(chunk -> chunk.retainFrom(read.offset())).toList();
     if (chunks.isEmpty()) {
@@ -146,6 +148,15 @@ final class BacklogReader {
       SourceState state = SourceState.capture(source);
       subscription.getEventLoop().execute(() -> subscription.onReadCompleted(read, chunks, state, isCached));
     }
+  }
+
+  private static List<RecordChunk> retainRequestedChunks(BlockCursor.Fetch fetch, List<RecordChunk> chunks) {
+    int count = Math.min(1, chunks.size());
+    while (count < chunks.size() && (fetch.position() == FetchBlocks.AT_OFFSET
+        || chunks.get(count).getSpan().fromPosition() < fetch.endPosition())) {
+      count++;
+    }
+    return RecordChunk.retainPrefix(chunks.subList(0, count), Integer.MAX_VALUE);
   }
 
   /** A request for blocks may name an offset far below its position, which the floor may have passed since. */

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The open requests of a subscription that fetches blocks. It divides the entries that are read for them into parts. */
+/** The open requests of one subscription for blocks, and the division of entries into their parts. */
 final class BlockCursor {
   /** A proxy passes a part on when it has all of it, so a smaller one crosses several hosts sooner. */
   private static final int MAX_PART_BYTES = 64 << 10;
@@ -18,11 +18,7 @@ final class BlockCursor {
   private static final int MAX_PART_COUNT = 256;
 
   /** What remains of one request. */
-  record Fetch(long fetchId, long position, long endPosition, long fromOffset) {
-    long getRemainingBytes() {
-      return position == FetchBlocks.AT_OFFSET ? Blocks.SIZE_BYTES : endPosition - position;
-    }
-  }
+  record Fetch(long fetchId, long position, long endPosition, long fromOffset) {}
 
   /** A part with unretained views of its batches. */
   record Part(BlockPart header, List<ByteBuf> batches, long sizeBytes) {}
@@ -58,6 +54,20 @@ final class BlockCursor {
       }
     }
     return null;
+  }
+
+  /** Returns the size of a disk read that covers the block of {@code fetch}, and adjoining requests. */
+  int computeReadBytes(Fetch fetch, int maxBytes) {
+    if (fetch.position() == FetchBlocks.AT_OFFSET) {
+      return Blocks.SIZE_BYTES;
+    }
+    long endPosition = fetch.endPosition();
+    for (Fetch other : fetches.values()) {
+      endPosition = other.position() == endPosition ? other.endPosition() : endPosition;
+    }
+    long limitPosition = fetch.position() + maxBytes;
+    return (int) (Math.min(limitPosition, Blocks.findEndPosition(Math.min(endPosition, limitPosition) - 1))
+        - fetch.position());
   }
 
   /**

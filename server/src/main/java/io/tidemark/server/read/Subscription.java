@@ -1,6 +1,5 @@
 package io.tidemark.server.read;
 
-import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
@@ -136,7 +135,7 @@ public final class Subscription {
       }
       if (read.fetch() != null && blocks.isOpen(read.fetch())) {
         blocks.removeFetch(read.fetch().fetchId());
-        connection.send(requestId, new ReadResponse.FetchRefused(read.fetch().fetchId(), failure, Optional.empty()));
+        connection.send(requestId, new ReadResponse.FetchRefused(read.fetch().fetchId(), failure));
       }
       onReadDeferred();
       resumeRead();
@@ -464,9 +463,9 @@ public final class Subscription {
           ? BacklogReader.MIN_READ_BYTES
           : Math.clamp(stripe == null ? creditBytes : stripe.estimateReadBytes(creditBytes),
               BacklogReader.MIN_READ_BYTES, BacklogReader.MAX_READ_BYTES);
-      PendingRead read = fetch == null
+      PendingRead read = blocks == null || fetch == null
           ? new PendingRead(this, nextOffset, null, readBytes)
-          : new PendingRead(this, fetch.fromOffset(), fetch, (int) Math.min(readBytes, fetch.getRemainingBytes()));
+          : new PendingRead(this, fetch.fromOffset(), fetch, blocks.computeReadBytes(fetch, readBytes));
       readWhenGranted(read, reserveMemory(Math.max(read.maxBytes(), lastReadBytes)));
     }
   }
