@@ -1,12 +1,12 @@
 package io.tidemark.archive;
 
-import io.tidemark.core.log.LogTail;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
 import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;

@@ -37,6 +37,11 @@ final class EntryCache {
     return Objects.requireNonNull(ring[computeSlot(index, ring.length)]);
   }
 
+  /** Like the other {@code getEntries}, for a read by index. */
+  List<Entry> getEntries(long fromIndex, long maxIndex, int maxBytes) {
+    return getEntries(new ReadTarget(ReadTarget.Key.INDEX, fromIndex), fromIndex, maxIndex, maxBytes);
+  }
+
   /** Returns the entries from a cached {@code fromIndex} to {@code maxIndex}: the first, and more within the size. */
   List<Entry> getEntries(ReadTarget target, long fromIndex, long maxIndex, int maxBytes) {
     List<Entry> entries = new ArrayList<>();

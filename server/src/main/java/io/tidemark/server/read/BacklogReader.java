@@ -1,8 +1,8 @@
 package io.tidemark.server.read;
 
-import io.tidemark.protocol.message.StreamControl.FetchBlocks;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.StreamControl.FetchBlocks;
 import io.tidemark.server.read.RecordSource.ReadResult;
 import io.tidemark.server.runtime.Deadlines;
 import java.util.List;
@@ -41,7 +41,8 @@ final class BacklogReader {
     if (fetch != null && getBlocks().isStored(fetch.position())) {
       if (getBlocks().isPositionCached(fetch.position())) {
         getBlocks().readStoredEntries(fetch.position(),
- (int) Math.min(read.maxBytes(), fetch.endPosition() - fetch.position()), result -> deliverChunks(read, result, true));
+            (int) Math.min(read.maxBytes(), fetch.endPosition() - fetch.position()),
+            result -> deliverChunks(read, result, true));
       } else {
         positionReads.addRead(read, fetch.position());
       }

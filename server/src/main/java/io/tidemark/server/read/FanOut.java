@@ -280,7 +280,7 @@ public final class FanOut {
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),
               Optional.of(version), true, findMinStripeOffset(subscription),
- source.findBlockSource().map(BlockSource::getVisiblePosition)));
+              source.findBlockSource().map(BlockSource::getVisiblePosition)));
     }
   }
 }

@@ -1,12 +1,12 @@
 package io.tidemark.server.read;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.stripe.Slots;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Consecutive whole record batches, the first of which holds {@code firstOffset}. {@code batches} is reference-counted

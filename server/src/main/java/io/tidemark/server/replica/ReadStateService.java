@@ -55,6 +55,7 @@ record ReadStateService(ReplicaContext context) implements ReplicaService {
     return request.local()
         ? new Response.Offsets(floorOffset, endOffset)
         : new ReadResponse.ReadState(floorOffset, endOffset, replica.getVersion(), replica.getHistory().listTerms(),
-            replica.getRetention().listEvictedConsumerNames(), Optional.of(watermarks.getVisible().tail().bytePosition()));
+            replica.getRetention().listEvictedConsumerNames(),
+            Optional.of(watermarks.getVisible().tail().bytePosition()));
   }
 }

@@ -1,7 +1,5 @@
 package io.tidemark.server.replica;
 
-import java.util.function.Predicate;
-import io.tidemark.server.read.BlockSource;
 import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
@@ -12,11 +10,13 @@ import io.tidemark.core.state.DataEntries;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.server.read.BlockSource;
 import io.tidemark.server.read.RecordChunk;
 import io.tidemark.server.read.RecordSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** The applied records of a replica. */
 abstract class ReplicaRecordSource implements RecordSource, BlockSource {
