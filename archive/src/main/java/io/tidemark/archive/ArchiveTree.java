@@ -138,11 +138,13 @@ public record ArchiveTree(ObjectStore store, SliceCache cache, List<ArchiveRef> 
   }
 
   /**
-   * Like {@link #readFromOffset}, but begins at the entry that covers the byte {@code position} if that is later. The
-   * index has no positions, so they are counted from {@code minOffset}; the result is empty if that is too far.
+   * Returns a block's entries from the one that covers the byte {@code position}. The index has no positions, so they
+   * are counted from the block with {@code minOffset}. The result is that block if it is later, and empty if it is too
+   * much earlier.
    */
   public CompletableFuture<List<Entry>> readFromPosition(long position, long minOffset) {
-    return readFromOffset(minOffset).thenCompose(entries -> skipEntries(entries, position, MAX_SKIPPED_BLOCK_COUNT));
+    return readAhead(range -> range.firstOffset() <= minOffset && minOffset < range.endOffset())
+        .thenCompose(entries -> skipEntries(entries, position, MAX_SKIPPED_BLOCK_COUNT));
   }
 
   private CompletableFuture<List<Entry>> skipEntries(List<Entry> entries, long position, int maxBlockCount) {

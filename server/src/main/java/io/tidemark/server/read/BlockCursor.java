@@ -17,8 +17,12 @@ final class BlockCursor {
   /** Empty parts use no credit, so this bounds the answer to one read. */
   private static final int MAX_PART_COUNT = 256;
 
-  /** What remains of one request. */
-  record Fetch(long fetchId, long position, long endPosition, long fromOffset) {}
+  /**
+   * What remains of one request.
+   *
+   * @param isOffsetExact whether {@code fromOffset} is known to be the end of the log at {@code position}
+   */
+  record Fetch(long fetchId, long position, long endPosition, long fromOffset, boolean isOffsetExact) {}
 
   /** A part with unretained views of its batches. */
   record Part(BlockPart header, List<ByteBuf> batches, long sizeBytes) {}
@@ -31,7 +35,8 @@ final class BlockCursor {
         || request.fromPosition() >= 0 && request.fromPosition() < request.endPosition();
     return hasRange && request.fromOffset() >= 0 && fetches.size() < FetchBlocks.MAX_OPEN_COUNT
         && fetches.putIfAbsent(request.fetchId(),
-            new Fetch(request.fetchId(), request.fromPosition(), request.endPosition(), request.fromOffset())) == null;
+            new Fetch(request.fetchId(), request.fromPosition(), request.endPosition(), request.fromOffset(),
+                false)) == null;
   }
 
   void removeFetch(long fetchId) {
@@ -90,7 +95,7 @@ final class BlockCursor {
         index++;
       }
       Part part = createPart(position, Math.min(endPosition, Blocks.findEndPosition(position)), fetch.fromOffset(),
-          chunks, index, position < firstPosition || isAtOffset && parts.isEmpty());
+          chunks, index, position < firstPosition && !fetch.isOffsetExact() || isAtOffset && parts.isEmpty());
       parts.add(part);
       position = part.header().endPosition();
       remainingBytes -= part.sizeBytes();
@@ -104,7 +109,8 @@ final class BlockCursor {
         fetch.position() == FetchBlocks.AT_OFFSET ? Blocks.findEndPosition(last.fromPosition()) : fetch.endPosition();
     if (last.endPosition() < endPosition) {
       fetches.put(fetch.fetchId(),
-          new Fetch(fetch.fetchId(), last.endPosition(), endPosition, Math.max(fetch.fromOffset(), last.endOffset())));
+          new Fetch(fetch.fetchId(), last.endPosition(), endPosition, Math.max(fetch.fromOffset(), last.endOffset()),
+              last.endOffset() >= fetch.fromOffset()));
     } else {
       fetches.remove(fetch.fetchId());
     }

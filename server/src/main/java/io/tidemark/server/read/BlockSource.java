@@ -20,7 +20,7 @@ public interface BlockSource {
   void readStoredEntries(long position, int maxBytes, Consumer<RecordSource.ReadResult> onRead);
 
   /**
-   * Like {@link #readStoredEntries}, from the archive. It begins at the entry with {@code minOffset} if that is later.
+   * Like {@link #readStoredEntries}, from the archive. It may omit the entries before {@code minOffset}.
    *
    * @return false, without a callback, if the record at {@code minOffset} is not read from an archive
    */

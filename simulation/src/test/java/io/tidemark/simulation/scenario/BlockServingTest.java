@@ -116,8 +116,8 @@ class BlockServingTest extends Scenario {
           .filteredOn(part -> part.endOffset() > part.firstOffset()).first()
           .extracting(BlockPart::firstOffset).isEqualTo(floorOffset);
     }
-    assertThat(awaitParts(stream.fetchBlocks(floorPosition, floorPosition + 50_000, 0)).getFirst().firstOffset())
-        .isEqualTo(floorOffset);
+    assertThat(awaitParts(stream.fetchBlocks(floorPosition + 50_000, floorPosition + 90_000, 0)).getFirst()
+        .firstOffset()).isGreaterThan(floorOffset);
   }
 
   @Test
