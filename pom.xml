@@ -42,7 +42,7 @@
     <!-- Most test JVMs exit before C2 compilation would pay off, and on two cores it competes with the tests. -->
     <test.jvm.options>-XX:TieredStopAtLevel=1 -XX:+UseSerialGC</test.jvm.options>
     <!-- For modules with property tests or simulations, which take up to three times as long without C2. -->
-    <test.jvm.cpu-bound.options>-XX:+UseParallelGC -Xms512m</test.jvm.cpu-bound.options>
+    <test.jvm.cpu-bound.options>-XX:+UseParallelGC -Xms512m -Xmx4g</test.jvm.cpu-bound.options>
     <test.excluded.tags>long</test.excluded.tags>
     <!-- The forkCount of the two slowest modules: one test JVM per eight cores, and at least one. -->
     <test.parallel.forks>0.125C</test.parallel.forks>
@@ -390,6 +390,37 @@
         <test.jvm.options/>
         <test.excluded.tags/>
       </properties>
+    </profile>
+
+    <!-- ./run-tests starts each test class with JUnit's console launcher, on the class path that this profile lists. -->
+    <profile>
+      <id>run-tests</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.junit.platform</groupId>
+          <artifactId>junit-platform-console</artifactId>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <id>list-test-dependencies</id>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <outputFile>${project.build.directory}/test-class-path</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
 
     <!-- The formatter check, Checkstyle, Error Prone and NullAway run unless -Dquick is given. -->

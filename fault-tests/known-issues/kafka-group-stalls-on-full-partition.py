@@ -9,7 +9,6 @@ Exit status: 0 correct behavior, 1 the fault, 2 failed setup.
 from harness import *
 import harness
 
-CLIENTS = pathlib.Path(os.environ.get("TIDEMARK_KAFKA_CLIENTS", pathlib.Path.home() / ".cache/tidemark/kafka-clients"))
 TIMEOUT_S = int(os.environ.get("TIMEOUT_S", 40))
 RECORD_COUNT = 5000
 SOURCE = """
@@ -56,7 +55,7 @@ def check_groups() -> tuple[bool, str]:
                 "the reserve of partition 1 is not used up")
         source_path = cluster.directory.parent / "Reader.java"
         source_path.write_text(SOURCE)
-        reader = subprocess.Popen(["java", "-Xmx200m", "-XX:TieredStopAtLevel=1", "-cp", f"{CLIENTS}/jars/*", source_path,
+        reader = subprocess.Popen(["java", "-Xmx200m", "-XX:TieredStopAtLevel=1", "-cp", f"{KAFKA_CLIENTS}/jars/*", source_path,
                                    cluster.get_nodes()[1]["kafka_address"], "billing"], stderr=subprocess.DEVNULL)
         cleanup.callback(reader.kill)
 

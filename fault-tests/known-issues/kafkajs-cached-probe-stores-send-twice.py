@@ -17,7 +17,6 @@ from harness import *
 
 ROUND_COUNT = 2
 RECORD_COUNT = 10
-MODULES = pathlib.Path(os.environ.get("TIDEMARK_KAFKA_CLIENTS", pathlib.Path.home() / ".cache/tidemark/kafka-clients")) / "node_modules"
 PRODUCER_SOURCE = """
 const { Kafka, logLevel, Partitioners } = require('kafkajs')
 const [brokers, topic, nodePid, recordCount, isControl] = process.argv.slice(2)
@@ -69,7 +68,7 @@ def run_round(cluster: Cluster, topic: str) -> tuple[int, dict]:
     script_path.write_text(PRODUCER_SOURCE)
     producer = subprocess.Popen(
         ["node", script_path, node["kafka_address"], topic, str(cluster.get_nodes()[2]["pid"]), str(RECORD_COUNT), str(int(IS_CONTROL))],
-        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env={**os.environ, "NODE_PATH": str(MODULES)})
+        stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     try:
         require(producer.stdout.readline() == "ready\n", "the first records were not sent")
         transfer_leadership(cluster, topic, 1, 2)

@@ -5,7 +5,7 @@ must join again and continue from the new checkpoint.
 The coordinator answers the next commit with UNKNOWN_MEMBER_ID, which kafkajs does not retry in commitOffsets(): the
 consumer crashes with restart=false and never reads again.
 
-CONTROL=1 leaves out the rewind. Needs node and npm.
+CONTROL=1 leaves out the rewind. Needs node and kafkajs.
 RACE: the first request after the trigger must be a commit, and not a heartbeat.
 """
 
@@ -37,8 +37,7 @@ runConsumer()
 def check_behavior() -> tuple[bool, str]:
     with start_cluster("--set", "leader-balance-interval=off", node_count=5) as cluster:
         client_directory = cluster.directory.parent / "client"
-        require(subprocess.run(["npm", "install", "--silent", "--no-audit", "--no-fund", "--ignore-scripts", "--prefix",
-                                client_directory, "kafkajs@2.2.4"]).returncode == 0, "kafkajs was not installed")
+        client_directory.mkdir()
         (client_directory / "main.js").write_text(CONSUMER_SOURCE)
         cluster.append(generate_values(20_000, 2_000))
         nodes = cluster.get_nodes()

@@ -11,7 +11,6 @@ import select
 from harness import *
 
 STALL_SECONDS = 90
-MODULES = pathlib.Path(os.environ.get("TIDEMARK_KAFKA_CLIENTS", pathlib.Path.home() / ".cache/tidemark/kafka-clients")) / "node_modules"
 PRODUCER_SOURCE = """
 const { Kafka, logLevel, Partitioners } = require('kafkajs')
 const producer = new Kafka({ brokers: process.argv[2].split(','), logLevel: logLevel.NOTHING, requestTimeout: 2000,
@@ -38,7 +37,7 @@ def check_behavior() -> tuple[bool, str]:
         script_path = cluster.directory.parent / "main.js"
         script_path.write_text(PRODUCER_SOURCE)
         producer = subprocess.Popen(["node", script_path, ",".join(nodes)], stdin=subprocess.PIPE, stdout=subprocess.PIPE,
-                                    text=True, env={**os.environ, "NODE_PATH": str(MODULES)})
+                                    text=True)
         stack.callback(producer.kill)
         node = nodes[producer.stdout.readline().strip()]
         os.kill(node["pid"], signal.SIGKILL if IS_CONTROL else signal.SIGSTOP)

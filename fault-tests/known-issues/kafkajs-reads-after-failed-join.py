@@ -4,7 +4,7 @@ again, and the connection fails during that JoinGroup request. The member must r
 
 kafkajs resumes fetching without a member id, and so without heartbeats. Every later commit is refused.
 
-CONTROL=1 lets the errors of commits propagate from eachBatch. Needs node and npm.
+CONTROL=1 lets the errors of commits propagate from eachBatch. Needs node and kafkajs.
 """
 
 from harness import *
@@ -49,8 +49,7 @@ runConsumer()
 def check_behavior() -> tuple[bool, str]:
     with start_cluster() as cluster:
         client_directory = cluster.directory.parent / "client"
-        require(subprocess.run(["npm", "install", "--silent", "--no-audit", "--no-fund", "--ignore-scripts", "--prefix",
-                                client_directory, "kafkajs@2.2.4"]).returncode == 0, "kafkajs was not installed")
+        client_directory.mkdir()
         (client_directory / "main.js").write_text(CONSUMER_SOURCE)
         cluster.append(generate_values(10))
         output_path = client_directory / "output.log"

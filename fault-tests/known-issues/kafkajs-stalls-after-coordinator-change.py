@@ -5,7 +5,7 @@ metadata log is drained and restarted, as in a rolling restart. The member must 
 kafkajs sends all retries of a commit to the former coordinator. With the documented retry settings it therefore
 processes nothing for about 100 s, until the retries are used up.
 
-CONTROL=1 drains and restarts a node that does not lead the metadata log. Needs node and npm.
+CONTROL=1 drains and restarts a node that does not lead the metadata log. Needs node and kafkajs.
 RACE: the first request after the trigger must be a commit, and not a heartbeat.
 """
 
@@ -44,8 +44,7 @@ def restart_node(cluster: Cluster, node_id: int) -> None:
 def check_behavior() -> tuple[bool, str]:
     with start_cluster("--set", "leader-balance-interval=off", node_count=5) as cluster:
         client_directory = cluster.directory.parent / "client"
-        require(subprocess.run(["npm", "install", "--silent", "--no-audit", "--no-fund", "--ignore-scripts", "--prefix",
-                                client_directory, "kafkajs@2.2.4"]).returncode == 0, "kafkajs was not installed")
+        client_directory.mkdir()
         (client_directory / "main.js").write_text(CONSUMER_SOURCE)
         cluster.append(generate_values(20_000, 2_000))
         nodes = cluster.get_nodes()

@@ -14,7 +14,6 @@ import threading
 from harness import *
 
 CUT_SECONDS = float(os.environ.get("CUT_SECONDS", 14))
-MODULES = pathlib.Path(os.environ.get("TIDEMARK_KAFKA_CLIENTS", pathlib.Path.home() / ".cache/tidemark/kafka-clients")) / "node_modules"
 PRODUCER_SOURCE = """
 const { Kafka, logLevel, Partitioners } = require('kafkajs')
 const [brokers, hasKeys] = process.argv.slice(2)
@@ -75,7 +74,7 @@ def check_behavior() -> tuple[bool, str]:
         script_path.write_text(PRODUCER_SOURCE)
         producer = subprocess.Popen(
             ["node", script_path, ",".join(node["kafka_address"] for node in cluster.get_nodes().values()), str(int(IS_CONTROL))],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env={**os.environ, "NODE_PATH": str(MODULES)})
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
 
         def send_round(name: str) -> None:
             print(name, file=producer.stdin, flush=True)

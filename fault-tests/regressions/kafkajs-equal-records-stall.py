@@ -12,7 +12,6 @@ import re
 from harness import *
 
 PARTITION_COUNT = int(os.environ.get("PARTITION_COUNT", 32))
-MODULES = pathlib.Path(os.environ.get("TIDEMARK_KAFKA_CLIENTS", pathlib.Path.home() / ".cache/tidemark/kafka-clients")) / "node_modules"
 PRODUCER_SOURCE = """
 const { Kafka, logLevel, Partitioners } = require('kafkajs')
 const [brokers, partitionCount, isDistinct] = process.argv.slice(2)
@@ -53,7 +52,7 @@ def check_behavior() -> tuple[bool, str]:
         cluster.call("log", "create", "events", "--partitions", PARTITION_COUNT)
         producer = subprocess.Popen(
             ["node", script_path, cluster.get_nodes()[1]["kafka_address"], str(PARTITION_COUNT), str(int(IS_CONTROL))],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env={**os.environ, "NODE_PATH": str(MODULES)})
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         try:
             require(producer.stdout.readline() == "ready\n", "the first sends did not end")
             cluster.run_command("stop")

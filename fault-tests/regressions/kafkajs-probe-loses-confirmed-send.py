@@ -17,7 +17,6 @@ from harness import *
 
 TOPIC = "events"
 RECORD_COUNT = 10
-MODULES = pathlib.Path(os.environ.get("TIDEMARK_KAFKA_CLIENTS", pathlib.Path.home() / ".cache/tidemark/kafka-clients")) / "node_modules"
 PRODUCER_SOURCE = """
 const { Kafka, logLevel, Partitioners } = require('kafkajs')
 const [brokers, nodePid, recordCount, isControl] = process.argv.slice(2)
@@ -69,7 +68,7 @@ def check_behavior() -> tuple[bool, str]:
         producer = subprocess.Popen(
             ["node", script_path, nodes[2]["kafka_address"], str(nodes[1]["pid"]),
              str(RECORD_COUNT), str(int(IS_CONTROL))],
-            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True, env={**os.environ, "NODE_PATH": str(MODULES)})
+            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         stack.callback(producer.kill)
         require(producer.stdout.readline() == "ready\n", "the heartbeats were not sent")
         transfer_leadership(cluster, 1, 1)

@@ -6,7 +6,6 @@ CONTROL=1 omits the event time. Needs node and kafkajs.
 """
 from harness import *
 
-MODULES = pathlib.Path(os.environ.get("TIDEMARK_KAFKA_CLIENTS", pathlib.Path.home() / ".cache/tidemark/kafka-clients")) / "node_modules"
 PRODUCER_SOURCE = """
 const { Kafka, logLevel, Partitioners } = require('kafkajs')
 const [broker, hasEventTime] = process.argv.slice(2)
@@ -37,8 +36,7 @@ def check_behavior() -> tuple[bool, str]:
         script_path = cluster.directory.parent / "main.js"
         script_path.write_text(PRODUCER_SOURCE)
         producer = subprocess.Popen(["node", script_path, cluster.get_nodes()[1]["kafka_address"], str(int(not IS_CONTROL))],
-                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True,
-                                    env={**os.environ, "NODE_PATH": str(MODULES)})
+                                    stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
         try:
             partition = int(producer.stdout.readline())
             wait_until(lambda: len(cluster.call("read", "events", "--partition", partition)) == 2, 30,

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # kafkajs 2.2.4: an awaited sendBatch() to two logs must store the records of both, also if one log's leadership has
-# moved to the leader of the other. Needs node and npm.
+# moved to the leader of the other. Needs node and kafkajs.
 # Run from the root of a built checkout. Exit status: 0 correct behavior, 1 defect reproduced, 2 setup failure.
 set -Eeuo pipefail
 source bin/find-jdk.bash; find_jdk
@@ -18,7 +18,7 @@ start_cluster() {
   bin/tidemark cluster start --directory "$TIDEMARK_CLUSTER" --base-port "$base_port" --disk-capacity 256MiB "$@" >/dev/null
 }
 
-npm install --silent --no-audit --no-fund --ignore-scripts --prefix "$work_directory" kafkajs@2.2.4
+export NODE_PATH=${TIDEMARK_KAFKA_CLIENTS:-$HOME/.cache/tidemark/kafka-clients}/node_modules
 start_cluster --nodes 3 --set leader-balance-interval=off
 for log_name in orders payments; do bin/tidemark log create $log_name >/dev/null; done
 cat >"$work_directory/main.js" <<'JS'
