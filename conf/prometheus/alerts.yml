@@ -107,6 +107,13 @@ groups:
           summary: Consumer {{ $labels.consumer }} of log {{ $labels.log }} refuses Kafka commits until 'consumer resume'
           runbook: docs/guide/monitoring.md#tidemarkconsumerawaitsresume
 
+      - alert: TidemarkKafkaProducerHeld
+        expr: increase(tidemark_kafka_refusals_total{kind="non_idempotent"}[5m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: Node {{ $labels.instance }} refuses a Kafka producer without idempotence
+          runbook: docs/guide/monitoring.md#tidemarkkafkaproducerheld
+
       - alert: TidemarkConsumerLagging
         expr: |
           max by (job, log, consumer) (

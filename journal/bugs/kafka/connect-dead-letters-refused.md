@@ -12,4 +12,4 @@
 
 **Cost.** A retry of that producer can store a dead letter twice.
 
-**Test.** `DeadLetterTest.storesTheDeadLettersOfConnectAlsoAfterARefusedOne`.
+**Test.** `NonIdempotentProducerTest.storesTheRecordsOfConnectAlsoAfterARefusedOne`.

@@ -20,3 +20,5 @@ refusal costs a query. It needs format 4.
 **Open** too for a task that started before format 4, until it restarts (`DeadLetterTest`; not run with Connect). Release 0.3.0 refuses those dead letters as well, and the task sends no second CreateTopics.
 
 **Test.** `DeadLetterTest.storesDeadLettersUnderAnyClientIdInAnExistingLogThatConnectHasDeclared`.
+
+**Replaced** by [a retriable refusal](../../decisions/450-retriable-refusals.md); the fix and its test are removed.

@@ -13,3 +13,5 @@ A queue that exists already needed [another fix](dead-letters-lost-in-existing-q
 **Cost.** Any producer may write to that log without idempotence.
 
 **Test.** `DeadLetterTest.storesDeadLettersUnderAnyClientIdInAQueueThatConnectHasCreated`.
+
+**Replaced** by [a retriable refusal](../../decisions/450-retriable-refusals.md); the fix and its test are removed.

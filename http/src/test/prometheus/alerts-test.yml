@@ -189,6 +189,24 @@ tests:
               runbook: docs/guide/monitoring.md#tidemarkconsumerawaitsresume
       - {alertname: TidemarkConsumerAwaitsResume, eval_time: 7m, exp_alerts: []}
 
+  - name: TidemarkKafkaProducerHeld
+    interval: 1m
+    input_series:
+      - series: tidemark_kafka_refusals_total{job="tidemark",instance="node-1",kind="non_idempotent"}
+        values: 0 0 60 120x10
+      - series: tidemark_kafka_refusals_total{job="tidemark",instance="node-2",kind="fetch"}
+        values: 0+60x13
+    alert_rule_test:
+      - {alertname: TidemarkKafkaProducerHeld, eval_time: 1m, exp_alerts: []}
+      - alertname: TidemarkKafkaProducerHeld
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {job: tidemark, severity: warning, instance: node-1, kind: non_idempotent}
+            exp_annotations:
+              summary: Node node-1 refuses a Kafka producer without idempotence
+              runbook: docs/guide/monitoring.md#tidemarkkafkaproducerheld
+      - {alertname: TidemarkKafkaProducerHeld, eval_time: 10m, exp_alerts: []}
+
   - name: TidemarkConsumerLagging
     interval: 1m
     input_series:

@@ -306,7 +306,7 @@ class ProduceTest {
   @Test
   void refusesANonIdempotentProducerUnlessTheLogAllowsIt() {
     MemoryRecords batch = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(1, Utils.utf8("a")));
-    expectError(batch, Errors.INVALID_RECORD, "enable.idempotence=true");
+    expectError(batch, Errors.NOT_ENOUGH_REPLICAS, "enable.idempotence=true");
 
     cluster.getAdmin().updateSettings(log, Map.of("allow-non-idempotent", "true"));
     expectError(batch, Errors.NONE, null);
@@ -392,7 +392,7 @@ class ProduceTest {
     IntFunction<MemoryRecords> createZeros = size -> MemoryRecords.withIdempotentRecords(Compression.zstd().build(),
         producerId, (short) 0, 0, new SimpleRecord(1, new byte[size]));
     expectError(createZeros.apply(2 << 20), Errors.MESSAGE_TOO_LARGE, "max-record-bytes");
-    expectError(createZeros.apply(18 << 20), Errors.INVALID_RECORD, "bytes when decompressed");
+    expectError(createZeros.apply(18 << 20), Errors.MESSAGE_TOO_LARGE, "bytes when decompressed");
     assertThat(cluster.getEndOffset(log)).isZero();
   }
 

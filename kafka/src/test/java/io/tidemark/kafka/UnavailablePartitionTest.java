@@ -19,6 +19,7 @@ import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
 import org.apache.kafka.common.message.SyncGroupResponseData;
 import org.apache.kafka.common.protocol.Errors;
@@ -104,6 +105,26 @@ class UnavailablePartitionTest {
 
         cluster.startNode(6);
         TestCluster.waitUntil(() -> Requests.sendHeartbeat(client, "billing", member) == Errors.REBALANCE_IN_PROGRESS);
+      }
+    }
+  }
+
+  @Test
+  void tellsEachClientToRepeatItsOffsetFetchWithAnErrorThatItRetries(@TempDir Path directory) throws IOException {
+    try (var cluster = new TestCluster(directory, 3)) {
+      String log = cluster.createLog(1);
+      try (WireClient librdkafka = cluster.connectTo(1); WireClient javaClient = cluster.connectTo(1)) {
+        Requests.identifyClient(librdkafka, "confluent-kafka-python");
+        Requests.identifyAsJavaClient(javaClient);
+        List.of(2, 3).forEach(cluster::stopNode);
+
+        OffsetFetchResponseData response = librdkafka.call(Requests.createOffsetFetch("billing", log));
+        assertThat(response.errorCode()).isZero();
+        assertThat(response.topics().getFirst().partitions().getFirst().errorCode())
+            .isEqualTo(Errors.UNSTABLE_OFFSET_COMMIT.code());
+        assertThat(response.topics().getFirst().partitions().getFirst().committedOffset()).isEqualTo(-1_000);
+        assertThat(javaClient.<OffsetFetchResponseData>call(Requests.createOffsetFetch("billing", log)).errorCode())
+            .isEqualTo(Errors.COORDINATOR_LOAD_IN_PROGRESS.code());
       }
     }
   }

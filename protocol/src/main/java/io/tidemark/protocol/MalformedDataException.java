@@ -1,7 +1,7 @@
 package io.tidemark.protocol;
 
 /** Bytes that do not follow the format that their reader expects. */
-public final class MalformedDataException extends RuntimeException {
+public sealed class MalformedDataException extends RuntimeException permits BatchTooLargeException {
   private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

@@ -160,6 +160,9 @@ final class RetentionExplainCommand extends ClientCommand {
     if (holder.type() != RetentionExplanation.Type.SNAPSHOT) {
       return "To release consumer " + holder.name() + " (evict with --dry-run shows the effect first):";
     }
+    if (holder.commands().isEmpty()) {
+      return "A cut would delete records that this log must keep, such as the values of a compacted topic's keys.";
+    }
     return "To allow cuts "
         + (holder.exists() ? "past offset " + holder.offset() + ", publish a newer" : "at all, publish a")
         + " snapshot"

@@ -54,7 +54,7 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
     };
   }
 
-  /** Returns command lines, each of which releases this limit. Only an archive's may be empty. */
+  /** Returns command lines, each of which releases this limit. It is empty if no command can do so safely. */
   List<String> listReleaseCommands(RetentionData data) {
     String logName = data.getLogName();
     String update = "tidemark log update " + Partitions.getLogName(logName);
@@ -69,6 +69,9 @@ record FloorLimit(RetentionExplanation.Type type, String name, long offset, bool
     if (isConsumer()) {
       return List.of("tidemark consumer evict " + logName + " " + name + " --reason TEXT",
           "tidemark consumer checkpoint " + logName + " " + name + " OFFSET");
+    }
+    if (data.keepsEveryRecord()) {
+      return List.of();
     }
     String publish = "tidemark snapshot publish " + logName + " --offset OFFSET --file FILE";
     return name.isEmpty()

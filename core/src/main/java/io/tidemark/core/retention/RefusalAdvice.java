@@ -42,6 +42,9 @@ final class RefusalAdvice {
           ? "its state checkpoints, which hold every session name, take " + Units.formatSize(overheadBytes)
           : "no consumer or snapshot pins space that a cut could free";
     }
+    if (isHeldByPolicy()) {
+      return "snapshot-policy=none keeps every record";
+    }
     List<String> descriptions = holders.stream().limit(2).map(data::describeLimit).toList();
     return "the floor is held by " + String.join(" and by ", descriptions)
         + (holders.size() > 2 ? " and by " + (holders.size() - 2) + " more" : "");
@@ -58,12 +61,20 @@ final class RefusalAdvice {
       return "make the archive's store available or faster" + budgetRemedy
           + (problem.isEmpty() ? "" : " (" + problem + ")");
     }
+    if (isHeldByPolicy()) {
+      return "move old records off the disks by setting archive-uri" + budgetRemedy;
+    }
     return findFirstHolder().map(limit -> (holders.size() == 1 ? "release it with '" : "release each, beginning with '")
         + limit.listReleaseCommands(data).getFirst() + "'")
         .orElse(isFilledByState()
             ? "delete finished sessions with 'tidemark session delete " + data.getLogName() + " NAME --reason TEXT'"
             : "append smaller batches")
         + budgetRemedy;
+  }
+
+  /** No release of another holder frees anything then. */
+  private boolean isHeldByPolicy() {
+    return data.keepsEveryRecord() && holders.stream().anyMatch(FloorLimit::isSnapshot);
   }
 
   private boolean isFilledByState() {

@@ -293,6 +293,11 @@ final class RetentionData {
     return descriptor.logId() == LogDescriptor.METADATA_LOG_ID;
   }
 
+  /** Ledgers have this policy, and so do Kafka's compacted topics, whose old records hold current values. */
+  boolean keepsEveryRecord() {
+    return budget.settings().snapshotPolicy() == LogSettings.SnapshotPolicy.NONE;
+  }
+
   boolean hasPositionPolicy() {
     return budget.settings().snapshotPolicy() == LogSettings.SnapshotPolicy.POSITION;
   }

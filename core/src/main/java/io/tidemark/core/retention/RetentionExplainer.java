@@ -246,6 +246,10 @@ public final class RetentionExplainer {
           : "The archive is behind; if that lasts, appends are refused at "
               + Units.formatSize(data.budget.getRefusalBytes()) + (problem.isEmpty() ? "." : " (" + problem + ").");
     }
+    if (data.keepsEveryRecord()) {
+      return "The log is never cut, because snapshot-policy=none keeps every record; appends are refused at "
+          + Units.formatSize(data.budget.getRefusalBytes()) + " unless archive-uri moves old records off the disks.";
+    }
     Optional<FloorLimit> missingSnapshot = limits.stream().filter(limit -> !limit.exists()).findFirst();
     if (missingSnapshot.isPresent() && limitAfterEvictions <= data.floorOffset) {
       return "The log cannot be cut because of " + missingSnapshot.get().formatDescription()

@@ -13,7 +13,6 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotResponse;
-import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.Locale;
 import java.util.Optional;
@@ -148,9 +147,9 @@ record SnapshotCommands(RetentionData data, EntryHeader entry, String actor) {
 
   /** Returns the snapshot's kind. */
   private String validateManifest(long offset, String requestedKind, long sizeBytes) {
-    if (data.budget.settings().snapshotPolicy() == LogSettings.SnapshotPolicy.NONE) {
+    if (data.keepsEveryRecord()) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "log '" + data.getLogName()
-          + "' has snapshot-policy=none and keeps every record; change that setting to permit cuts");
+          + "' has snapshot-policy=none and keeps every record, as a ledger or a compacted topic must");
     }
     String kind = requestedKind.isEmpty() ? SnapshotInfo.DEFAULT_KIND : validateKind(requestedKind);
     if (sizeBytes < 0) {

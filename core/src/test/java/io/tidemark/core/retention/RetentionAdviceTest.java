@@ -8,6 +8,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.RetentionExplanation;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,6 +61,21 @@ class RetentionAdviceTest {
     assertThat(explanation.nextAction()).contains("snapshot", "'audit'");
     assertThat(explanation.holders().getFirst().type()).isEqualTo(
         hasEarlySnapshot ? RetentionExplanation.Type.PROTECTED_CONSUMER : RetentionExplanation.Type.SNAPSHOT);
+  }
+
+  @Test
+  void advisesNoCutOfALogThatKeepsEveryRecord() {
+    RetentionFixture log = new RetentionFixture(Map.of("snapshot-policy", "none"));
+    log.appendRecords(8);
+    RetentionExplanation explanation = log.createExplainer(0).explainRetention();
+    assertThat(explanation.nextAction()).contains("snapshot-policy=none");
+    assertThat(explanation.holders()).singleElement().satisfies(holder -> assertThat(holder.commands()).isEmpty());
+
+    log.registerConsumer("audit", 0, false, "");
+    String refusal = log.appendRecords(BUDGET_RECORD_COUNT).orElseThrow().message();
+    assertThat(List.of(refusal, log.createExplainer(0).explainRetention().nextAction())).allSatisfy(
+        text -> assertThat(text).contains("snapshot-policy=none", "archive-uri").doesNotContain("position", "publish",
+            "evict"));
   }
 
   @ParameterizedTest

@@ -17,6 +17,7 @@ import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.record.Header;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -134,14 +135,18 @@ class StockClientsSuite {
 
   @ParameterizedTest
   @EnumSource
-  void reportsThatItMustBeIdempotent(StockClient stock) throws InterruptedException {
+  void keepsItsRecordsWithoutIdempotenceUntilTheLogAllowsThat(StockClient stock) throws Exception {
     try (ClientProcess producer = stock.startProducer(bootstrap, log,
         stock == StockClient.KAFKAJS ? "idempotent=false" : "enable.idempotence=false")) {
       producer.sendLine(RecordLines.formatRecord(RECORDS.getFirst()));
-      assertThat(producer.awaitLine("error "))
-          .containsIgnoringCase(stock == StockClient.JAVA ? "set enable.idempotence=true" : "valid");
+      while (!hasLoggedText("tidemark log update " + log + " --set allow-non-idempotent=true")) {
+        assertThat(producer.pollLine(Duration.ofMillis(100))).isNotEqualTo(ClientProcess.END);
+      }
+      assertThat(admin.getOffsets(log).endOffset()).isZero();
+
+      admin.updateSettings(log, Map.of("allow-non-idempotent", "true"));
+      assertThat(producer.awaitLine("acknowledged ")).isEqualTo("acknowledged 0 0");
     }
-    assertThat(admin.getOffsets(log).endOffset()).isZero();
   }
 
   @ParameterizedTest
@@ -207,7 +212,7 @@ class StockClientsSuite {
     try (ClientProcess member = startSarama(version, "consume", "group-" + log)) {
       member.awaitLine("assigned");
       assertThat(admin.listConsumers(log)).extracting(ConsumerInfo::checkpointOffset).containsExactly(0L);
-      assertThat(runSarama(version, "produce", "refused")).startsWith("error ").contains("87");
+      assertThat(runSarama(version, "produce", "refused")).startsWith("error ").contains("in-sync replicas");
       assertThat(runSarama(version, "produce-idempotent", "first")).isEqualTo("acknowledged 0\n");
       assertThat(member.awaitLine("record ")).isEqualTo("record 0 first");
       assertThat(member.awaitExit()).isEmpty();
@@ -229,6 +234,15 @@ class StockClientsSuite {
   void saramaReportsThatItsVersionPredatesRecordBatches() throws InterruptedException {
     assertThat(List.of(runSarama("default", "produce", "refused"), runSarama("0.10.2.0", "produce", "refused"),
         runSarama("default", "read"))).allMatch(output -> output.contains("version of API is not supported"));
+  }
+
+  private static boolean hasLoggedText(String text) throws IOException {
+    for (int nodeId = 1; nodeId <= 3; nodeId++) {
+      if (Files.readString(cluster.getCluster().getNode(nodeId).getLogFile()).contains(text)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private ClientProcess startSarama(String version, String... action) {

@@ -75,7 +75,9 @@ function renderRemedy(holder, retainBytes) {
   const subject = [describeHolder(holder), holder.owner && ` (owner: ${holder.owner})`];
   if (isHarmless(holder, retainBytes)) return createNote(subject, ' is current, and needs no release.');
   const commands = holder.commands.map((command) => createHtml('code', { class: 'command' }, command));
-  if (holder.type !== 'archive') return [createNote('To release ', subject, ':'), commands];
+  if (holder.type !== 'archive') {
+    return commands.length > 0 ? [createNote('To release ', subject, ':'), commands] : [];
+  }
   return [createNote('Uploads resume by themselves once the store is available. ', commands.length > 0
     ? 'To stop archiving, and delete the records that only the archive has:'
     : 'Archiving cannot be stopped while a consumer or snapshot needs records that only the archive has.'), commands];

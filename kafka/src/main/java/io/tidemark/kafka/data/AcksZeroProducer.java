@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stands in for a producer with acks=0, which neither numbers its batches nor sends them again. Under an id and
  * sequences of this connection, the log stores them in order although those that it asks to retry are retried. Used on
- * the connection's loop. It also numbers the batches of Connect's dead letter queues.
+ * the connection's loop. It also numbers the batches of Connect's producers without idempotence.
  *
  * <p>
  * After a failure the client continues on another connection, under another id. A forwarded batch therefore names a

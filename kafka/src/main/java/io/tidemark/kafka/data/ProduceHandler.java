@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.session.ProducerWindow;
 import io.tidemark.kafka.access.Caller;
-import io.tidemark.kafka.access.DeadLetterQueues;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.NativeChannel;
 import io.tidemark.kafka.access.ProducerState;
@@ -44,7 +43,8 @@ public final class ProduceHandler {
   private static final long CLIENT_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
   /** Lets the response leave first. */
   private static final long CLOSE_DELAY_NANOS = Duration.ofMillis(50).toNanos();
-  private static final String DEAD_LETTER_CLIENT_ID_PREFIX = "connector-dlq-producer-";
+  /** The default ids of the producers of source tasks and of dead letter queues. */
+  private static final Pattern CONNECT_CLIENT_ID = Pattern.compile("connector-(dlq-)?producer-");
   private static final Pattern STREAMS_CLIENT_ID = Pattern.compile("-StreamThread-[0-9]+-producer$");
   public static final String NO_TRANSACTIONS = "Tidemark has no transactions; remove transactional.id";
 
@@ -207,32 +207,33 @@ public final class ProduceHandler {
 
   private CompletableFuture<Response> selectSubmission(Options options, Response.LogLocation location, ByteBuf bytes,
       ProducerHeader header) {
-    if (options.acks() == 0 || isDeadLetter(options.request(), header)) {
+    if (options.acks() == 0 || isDefaultConnectProducer(options.request(), header)) {
       return acksZeroProducer.submitBatch(location, bytes, header.recordCount(),
           options.acks() == 0 ? AcksZeroProducer.computeMaxStallNanos(options.timeoutMillis()) : Long.MAX_VALUE);
     }
-    var queues = new DeadLetterQueues(caller);
-    if (header.producerId() >= 0 || software != ClientSoftware.JAVA || !queues.isSupported()) {
-      return submitBatch(options.request(), location, bytes, header);
-    }
-    bytes.retain();
-    return submitBatch(options.request(), location, bytes, header)
-        .thenCompose(response -> response instanceof Failure failure && failure.code() == ErrorCode.INVALID_ARGUMENT
-            ? queues.checkDeclaration(Partitions.getLogName(location.name()), failure)
-                .thenComposeAsync(checked -> checked instanceof Failure
-                    ? CompletableFuture.completedFuture(checked)
-                    : acksZeroProducer.submitBatch(location, bytes, header.recordCount(), Long.MAX_VALUE),
-                    caller.getChannel())
-            : CompletableFuture.completedFuture(response))
-        .whenComplete((_, _) -> bytes.release());
+    // The log refuses a well-formed batch without a producer id as invalid only for its lack of idempotence.
+    return submitBatch(options.request(), location, bytes, header).thenApply(
+        response -> header.producerId() < 0 && response instanceof Failure failure
+            && failure.code() == ErrorCode.INVALID_ARGUMENT ? holdProducer(options.request(), location) : response);
+  }
+
+  /** Returns a failure that clients retry. After a permanent one, frameworks such as Connect discard the records. */
+  private Failure holdProducer(Request request, Response.LogLocation location) {
+    String logName = Partitions.getLogName(location.name());
+    String reason = "the producer is not idempotent, so its retries could be stored twice; accept its waiting records "
+        + "with 'tidemark log update " + logName + " --set allow-non-idempotent=true', or give them up and restart it "
+        + "with enable.idempotence=true and acks=all";
+    refusals.recordRefusal(KafkaRefusal.NON_IDEMPOTENT, request, logName, reason);
+    return Failure.of(ErrorCode.OVERLOADED, reason);
   }
 
   /**
-   * Connect writes a dead letter queue without idempotence, and only logs a refusal while the sink's checkpoint passes
-   * the record. Its sinks repeat records after any restart, so the duplicate of a retry is the lesser harm.
+   * No refusal is safe for Connect. With errors.tolerance=all, a task that is stopped commits past its held records,
+   * and a sink never waits for its dead letters. Connect repeats records after any restart, so the duplicate of a retry
+   * is the lesser harm. See journal entry 450.
    */
-  private static boolean isDeadLetter(Request request, ProducerHeader header) {
-    return header.producerId() < 0 && request.getClientId().startsWith(DEAD_LETTER_CLIENT_ID_PREFIX);
+  private static boolean isDefaultConnectProducer(Request request, ProducerHeader header) {
+    return header.producerId() < 0 && CONNECT_CLIENT_ID.matcher(request.getClientId()).lookingAt();
   }
 
   private CompletableFuture<Response> submitWhenResolved(Partition<ByteBuf> batch,
@@ -409,16 +410,25 @@ public final class ProduceHandler {
     }
     KafkaError error = switch (failure.code()) {
       case NOT_LEADER, REPLICA_UNAVAILABLE -> KafkaError.NOT_LEADER_OR_FOLLOWER;
-      // Streams takes PRODUCER_FENCED for a migrated task, and joins again with the same producer for ever.
-      case SESSION_EXPIRED -> isStreams(request) ? KafkaError.UNKNOWN_SERVER_ERROR : KafkaError.PRODUCER_FENCED;
-      // The client raises its epoch and sends the batch again.
-      case SESSION_FENCED -> KafkaError.UNKNOWN_PRODUCER_ID;
+      // Without a producer id the listener has numbered the batch, and gives its retry a new id.
+      case SESSION_EXPIRED, SESSION_FENCED -> header.producerId() < 0 ? KafkaError.NOT_ENOUGH_REPLICAS
+          : translateLostProducer(request, failure);
       case OUTCOME_UNKNOWN -> KafkaError.INVALID_RECORD;
-      // The Java client answers MESSAGE_TOO_LARGE by splitting to batch.size, which may never isolate the record.
-      case RECORD_TOO_LARGE -> header.recordCount() == 1 ? KafkaError.MESSAGE_TOO_LARGE : KafkaError.INVALID_RECORD;
+      // kafka-clients splits the batch. Other clients take this error for the verdict on each record.
+      case RECORD_TOO_LARGE -> header.recordCount() == 1 || software == ClientSoftware.JAVA
+          ? KafkaError.MESSAGE_TOO_LARGE
+          : KafkaError.INVALID_RECORD;
       default -> KafkaError.fromResponse(failure, KafkaError.NOT_ENOUGH_REPLICAS, KafkaError.INVALID_RECORD);
     };
     return new Outcome(error, -1, failure.message());
+  }
+
+  private static KafkaError translateLostProducer(Request request, Failure failure) {
+    if (failure.code() == ErrorCode.SESSION_FENCED) {
+      return KafkaError.UNKNOWN_PRODUCER_ID; // The client raises its epoch and sends the batch again.
+    }
+    // Streams takes PRODUCER_FENCED for a migrated task, and joins again with the same producer for ever.
+    return isStreams(request) ? KafkaError.UNKNOWN_SERVER_ERROR : KafkaError.PRODUCER_FENCED;
   }
 
   private static Reply createReply(List<Partition<Outcome>> outcomes) {

@@ -90,7 +90,7 @@ final class Member {
     return switch (caller.getSoftware()) {
       case JAVA -> false;
       case UNNAMED -> !isKafkajs() && !request.clientId().equals(SARAMA_ID);
-      case RECENT_LIBRDKAFKA, OTHER -> true;
+      case RECENT_LIBRDKAFKA, LIBRDKAFKA, OTHER -> true;
     };
   }
 

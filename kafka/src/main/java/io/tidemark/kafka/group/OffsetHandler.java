@@ -14,12 +14,21 @@ import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Reads and moves the checkpoints of a group's consumers. */
 public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusals refusals,
     ObservedEpochs observedEpochs, LateCommitGuard guard, TopicRegistrations registrations,
     HiddenRefusals hiddenRefusals) {
+  /**
+   * RD_KAFKA_OFFSET_STORED. librdkafka assigns a partition with error 88 again at the offset of the response, so with
+   * -1 it would apply auto.offset.reset and skip records.
+   */
+  private static final long LIBRDKAFKA_STORED_OFFSET = -1_000;
+  private static final Set<KafkaError> PARTITION_ONLY_ERRORS =
+      Set.of(KafkaError.NONE, KafkaError.UNKNOWN_TOPIC_OR_PARTITION, KafkaError.UNSTABLE_OFFSET_COMMIT);
+
   private record Committed(KafkaError error, long offset, String metadata) {}
 
   public CompletableFuture<Reply> handleOffsetCommit(Request request) {
@@ -78,8 +87,18 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
           KafkaError error = KafkaError.fromGroupResponse(response);
           return error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION && partition.index() == 0
               ? new Committed(KafkaError.NONE, 0, "")
-              : new Committed(error, -1, "");
+              : translateError(error);
         });
+  }
+
+  /**
+   * If its assignment has changed since the request, librdkafka asks again only for a partition with error 88, and
+   * reports any error of the whole response. The admin client of kafka-clients would omit such a partition silently.
+   */
+  private Committed translateError(KafkaError error) {
+    return error == KafkaError.COORDINATOR_LOAD_IN_PROGRESS && caller.getSoftware().isLibrdkafka()
+        ? new Committed(KafkaError.UNSTABLE_OFFSET_COMMIT, LIBRDKAFKA_STORED_OFFSET, "")
+        : new Committed(error, -1, "");
   }
 
   /** A tool gets the checkpoint of an evicted consumer, since an error would fail its listing of all groups. */
@@ -105,8 +124,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
   /** Clients report the error of the whole response, and may ignore that of a partition. */
   private static Reply createReply(List<Partition<Committed>> results) {
     return createReply(results, results.stream().map(result -> result.value().error())
-        .filter(error -> error != KafkaError.NONE && error != KafkaError.UNKNOWN_TOPIC_OR_PARTITION).findFirst()
-        .orElse(KafkaError.NONE));
+        .filter(error -> !PARTITION_ONLY_ERRORS.contains(error)).findFirst().orElse(KafkaError.NONE));
   }
 
   private static Reply createReply(List<Partition<Committed>> results, KafkaError error) {

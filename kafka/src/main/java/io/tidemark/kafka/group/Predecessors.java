@@ -179,7 +179,7 @@ final class Predecessors {
   /** Returns false if a join without a member id is known to be that of a new client. */
   private static boolean mayHaveLostMemberId(Caller caller, JoinRequest request) {
     return switch (caller.getSoftware()) {
-      case RECENT_LIBRDKAFKA, OTHER -> !request.isFirstJoin();
+      case RECENT_LIBRDKAFKA, LIBRDKAFKA, OTHER -> !request.isFirstJoin();
       case JAVA, UNNAMED -> true;
     };
   }

@@ -2,7 +2,6 @@ package io.tidemark.kafka.topic;
 
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
-import io.tidemark.kafka.access.DeadLetterQueues;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
@@ -35,15 +34,13 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
     List<NewTopic> topics = request.readArray(() -> readTopic(request));
     request.skipBytes(Integer.BYTES); // Timeout.
     boolean validateOnly = request.getVersion() >= 1 && request.readByte() != 0;
-    boolean isQueue = request.hasDeadLetterAdminId() && !validateOnly && new DeadLetterQueues(caller).isSupported();
     // One at a time: each creation reserves space, and a request may hold thousands.
     CompletableFuture<List<Result>> results = CompletableFuture.completedFuture(new ArrayList<>());
     for (NewTopic topic : topics) {
-      results = results.thenCompose(
-          list -> (isQueue ? prepareQueue(topic) : createTopic(topic, validateOnly)).thenApply(result -> {
-            list.add(result);
-            return list;
-          }));
+      results = results.thenCompose(list -> createTopic(topic, validateOnly).thenApply(result -> {
+        list.add(result);
+        return list;
+      }));
     }
     return results.thenApply(list -> output -> output.writeThrottleTime(2).writeArray(list,
         result -> output.writeString(result.name()).writeError(result.error()).writeStringSince(1, result.message())));
@@ -71,28 +68,7 @@ public record CreateTopicsHandler(Cluster cluster, Caller caller) {
     Map<String, String> settings = new LinkedHashMap<>();
     request.readArray(() -> Map.entry(request.readString(), request.readString())).forEach(
         entry -> settings.put(entry.getKey(), entry.getValue()));
-    // Connect writes the queue without idempotence, under a client id that its user may replace.
-    if (request.hasDeadLetterAdminId()) {
-      settings.putIfAbsent("allow-non-idempotent", "true");
-    }
     return new NewTopic(name, partitionCount, replicaCount, hasAssignment, settings);
-  }
-
-  /** Connect accepts that its dead letter queue exists. Any other error fails the sink's task before it reads. */
-  private CompletableFuture<Result> prepareQueue(NewTopic topic) {
-    return new DeadLetterQueues(caller).declareQueue(topic.name()).thenCompose(response -> {
-      KafkaError error = KafkaError.fromResponse(response, KafkaError.REQUEST_TIMED_OUT, KafkaError.POLICY_VIOLATION);
-      if (error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION) {
-        return createTopic(topic, false);
-      }
-      if (error == KafkaError.REQUEST_TIMED_OUT) {
-        caller.getChannel().close(); // The client repeats the request only after a disconnection.
-      }
-      return CompletableFuture.completedFuture(response instanceof Failure failure
-          ? new Result(topic.name(), error,
-              "cannot declare " + Names.quote(topic.name()) + " as a dead letter queue: " + failure.message())
-          : new Result(topic.name(), KafkaError.TOPIC_ALREADY_EXISTS, "the log exists"));
-    });
   }
 
   private CompletableFuture<Result> createTopic(NewTopic topic, boolean validateOnly) {

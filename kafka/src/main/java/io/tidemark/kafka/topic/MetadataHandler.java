@@ -3,7 +3,6 @@ package io.tidemark.kafka.topic;
 import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
-import io.tidemark.kafka.access.DeadLetterQueues;
 import io.tidemark.kafka.access.Futures;
 import io.tidemark.kafka.access.Isolation;
 import io.tidemark.kafka.access.ProxyBrokers;
@@ -71,7 +70,7 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
     List<String> names = request.readNullableArray(request::readString);
     Map<String, Integer> probedIndexes = caller.getPartitionProbes().takeProbes();
     CompletableFuture<List<PartitionState>> partitions = names == null || names.isEmpty() && request.getVersion() == 0
-        ? describeAllTopics(request)
+        ? describeAllTopics()
         : Futures.mapAll(names.stream().distinct().toList(),
             name -> caller.resolvePartitions(name).thenCompose(responses -> describeTopic(name, responses)))
             .thenApply(MetadataHandler::flattenTopics);
@@ -118,11 +117,7 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
     return others;
   }
 
-  private CompletableFuture<List<PartitionState>> describeAllTopics(Request request) {
-    // Connect names its dead letter queue, in CreateTopics, only if that is missing from this list.
-    if (request.hasDeadLetterAdminId() && new DeadLetterQueues(caller).isSupported()) {
-      return CompletableFuture.completedFuture(List.of());
-    }
+  private CompletableFuture<List<PartitionState>> describeAllTopics() {
     return caller.listLogs().thenCompose(response -> {
       if (response instanceof Response.LogList(List<Response.LogLocation> logs, _)) {
         return ConcurrentCalls.callEach(logs, log -> describePartition(Partitions.getLogName(log.name()),

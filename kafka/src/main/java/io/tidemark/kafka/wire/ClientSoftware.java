@@ -8,12 +8,19 @@ public enum ClientSoftware {
   JAVA,
   /** librdkafka from 2.14 on, which is the oldest version that was seen to leave a stopped read proxy. */
   RECENT_LIBRDKAFKA,
+  /** An older librdkafka, or one of an unknown version. */
+  LIBRDKAFKA,
   /** Any other name. It may be librdkafka, whose bindings and applications replace its name. */
   OTHER;
 
   /** Returns whether workarounds for librdkafka apply. */
   public boolean mayBeLibrdkafka() {
-    return this == RECENT_LIBRDKAFKA || this == OTHER;
+    return isLibrdkafka() || this == OTHER;
+  }
+
+  /** Returns whether the client has named librdkafka or one of its bindings. */
+  public boolean isLibrdkafka() {
+    return this == RECENT_LIBRDKAFKA || this == LIBRDKAFKA;
   }
 
   /**

@@ -48,6 +48,7 @@ public enum KafkaError {
   GROUP_MAX_SIZE_REACHED(81),
   FENCED_INSTANCE_ID(82),
   INVALID_RECORD(87),
+  UNSTABLE_OFFSET_COMMIT(88),
   PRODUCER_FENCED(90);
 
   private final int code;

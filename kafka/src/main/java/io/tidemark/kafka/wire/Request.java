@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 public final class Request extends FieldReader {
   private static final int MAX_CONTROL_REQUEST_BYTES = 1 << 20;
   private static final String JAVA_SOFTWARE_NAME = "apache-kafka-java";
+  private static final String LIBRDKAFKA_BINDING_PREFIX = "confluent-kafka-";
   /** Matches "librdkafka 2.14.0", and a binding's version such as "2.14.0-rdkafka-2.14.0". */
   private static final Pattern LIBRDKAFKA_RELEASE = Pattern.compile("rdkafka[- ](\\d{1,3})\\.(\\d{1,3})");
 
@@ -59,9 +60,12 @@ public final class Request extends FieldReader {
         return ClientSoftware.JAVA;
       }
       Matcher release = LIBRDKAFKA_RELEASE.matcher(name + " " + readShortCompactString());
-      return release.find() && Integer.parseInt(release.group(1)) * 1_000 + Integer.parseInt(release.group(2)) >= 2_014
+      if (!release.find()) {
+        return name.startsWith(LIBRDKAFKA_BINDING_PREFIX) ? ClientSoftware.LIBRDKAFKA : ClientSoftware.OTHER;
+      }
+      return Integer.parseInt(release.group(1)) * 1_000 + Integer.parseInt(release.group(2)) >= 2_014
           ? ClientSoftware.RECENT_LIBRDKAFKA
-          : ClientSoftware.OTHER;
+          : ClientSoftware.LIBRDKAFKA;
     } catch (MalformedDataException _) {
       return ClientSoftware.OTHER;
     }
@@ -70,11 +74,6 @@ public final class Request extends FieldReader {
   /** Returns whether the client id is a default one of kafka-clients' Admin. */
   public boolean hasAdminClientId() {
     return clientId.startsWith("adminclient-");
-  }
-
-  /** Returns whether the client id is the default one with which Connect prepares a sink's dead letter queue. */
-  public boolean hasDeadLetterAdminId() {
-    return clientId.startsWith("connector-dlq-adminclient-");
   }
 
   /** Skips a field of {@code length} bytes that the request has from {@code firstVersion} on. */

@@ -1,5 +1,6 @@
 package io.tidemark.protocol.record;
 
+import io.tidemark.protocol.BatchTooLargeException;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
 import java.io.IOException;
@@ -13,6 +14,14 @@ final class DecompressionBuffer {
   static final int MAX_BYTES = Limits.MAX_BATCH_BYTES - RecordBatches.HEADER_BYTES;
 
   private static final int MAX_STORED_BYTES = Limits.MAX_STORED_BATCH_BYTES - RecordBatches.HEADER_BYTES;
+
+  private static final class SizeLimitException extends IOException {
+    private static final long serialVersionUID = 1;
+
+    SizeLimitException(int maxBytes) {
+      super("it exceeds " + maxBytes + " bytes when decompressed; send smaller batches");
+    }
+  }
 
   private final boolean requiresPortable;
   /** Becomes {@link #MAX_STORED_BYTES} only for a batch that needs it, so that no other batch allocates more. */
@@ -51,8 +60,8 @@ final class DecompressionBuffer {
         maxBytes = MAX_STORED_BYTES;
         return decompress(compression, input);
       }
-      throw new MalformedDataException(
-          "the " + compression + " data of a record batch cannot be decompressed: " + e.getMessage());
+      String message = "the " + compression + " data of a record batch cannot be decompressed: " + e.getMessage();
+      throw e instanceof SizeLimitException ? new BatchTooLargeException(message) : new MalformedDataException(message);
     }
   }
 
@@ -106,10 +115,15 @@ final class DecompressionBuffer {
 
   /** Makes room for {@code byteCount} more bytes. */
   void reserve(long byteCount) throws IOException {
-    if (byteCount < 0 || byteCount > maxBytes - size) {
-      throw new IOException("it exceeds " + maxBytes + " bytes when decompressed; send smaller batches");
-    }
+    checkLimit(byteCount);
     reserveUpTo(byteCount);
+  }
+
+  /** Throws unless the limit allows {@code byteCount} more bytes. */
+  void checkLimit(long byteCount) throws IOException {
+    if (byteCount < 0 || byteCount > maxBytes - size) {
+      throw new SizeLimitException(maxBytes);
+    }
   }
 
   void addWrittenBytes(int byteCount) {

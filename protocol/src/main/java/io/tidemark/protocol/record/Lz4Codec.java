@@ -61,8 +61,6 @@ enum Lz4Codec implements CompressionCodec {
       readFrame(ByteBuffer.wrap(input).order(ByteOrder.LITTLE_ENDIAN), output);
     } catch (BufferUnderflowException e) {
       throw new IOException("the frame is truncated", e);
-    } catch (LZ4Exception e) {
-      throw new IOException("a block is invalid, or the records exceed " + DecompressionBuffer.MAX_BYTES + " bytes", e);
     }
   }
 
@@ -87,8 +85,14 @@ enum Lz4Codec implements CompressionCodec {
         output.addWrittenBlock(length);
       } else {
         output.reserveUpTo(hasContentSize ? 0 : maxBlockBytes);
-        output.addWrittenBlock(DECOMPRESSOR.decompress(frame.array(), index, length, output.getArray(),
-            output.getSize(), Math.min(maxBlockBytes, output.getFreeBytes())));
+        try {
+          output.addWrittenBlock(DECOMPRESSOR.decompress(frame.array(), index, length, output.getArray(),
+              output.getSize(), Math.min(maxBlockBytes, output.getFreeBytes())));
+        } catch (LZ4Exception e) {
+          // The library reports a full output like an invalid block.
+          output.checkLimit(maxBlockBytes);
+          throw new IOException("a block is invalid", e);
+        }
         frame.position(index + length);
       }
       checkFormat((flags & BLOCK_CHECKSUM_FLAG) == 0 || frame.getInt() == HASH.hash(frame.array(), index, length, 0),

@@ -3,6 +3,7 @@ package io.tidemark.protocol.record;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.tidemark.protocol.BatchTooLargeException;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
@@ -204,9 +205,13 @@ public final class RecordBatches {
   static int validateRecords(ByteBuf buffer, Consumer<RecordCursor> visitor) {
     int index = buffer.readerIndex();
     int size = verifyChecksum(buffer, index);
-    if (size != buffer.readableBytes() || size > Limits.MAX_BATCH_BYTES) {
-      throw new MalformedDataException("expected one record batch of at most " + Limits.MAX_BATCH_BYTES
-          + " bytes, found a batch of " + size + " in " + buffer.readableBytes() + " bytes");
+    if (size != buffer.readableBytes()) {
+      throw new MalformedDataException(
+          "expected one record batch, found a batch of " + size + " in " + buffer.readableBytes() + " bytes");
+    }
+    if (size > Limits.MAX_BATCH_BYTES) {
+      throw new BatchTooLargeException(
+          "expected one record batch of at most " + Limits.MAX_BATCH_BYTES + " bytes, found " + size);
     }
     int recordCount = getRecordCount(buffer, index);
     int lastOffsetDelta = buffer.getInt(index + LAST_OFFSET_DELTA_INDEX);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.session.ProducerTable;
 import io.tidemark.core.state.Proposal;
+import io.tidemark.protocol.BatchTooLargeException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
@@ -31,7 +32,8 @@ final class ProducerBatches {
       responder.respond(e.toFailure());
       return;
     } catch (MalformedDataException e) {
-      responder.respond(Failure.of(ErrorCode.MALFORMED_REQUEST, Objects.requireNonNull(e.getMessage())));
+      ErrorCode code = e instanceof BatchTooLargeException ? ErrorCode.RECORD_TOO_LARGE : ErrorCode.MALFORMED_REQUEST;
+      responder.respond(Failure.of(code, Objects.requireNonNull(e.getMessage())));
       return;
     }
     if (request.assignedSequence().isPresent()) {
