@@ -37,8 +37,16 @@ public final class ClusterResults {
   /** Returns one line of {@code proxy list}. */
   public static JsonObject convertProxy(ProxyInfo proxy) {
     return new JsonObject().put("address", proxy.address().toString()).put("rack", proxy.rack())
+        .put("state", proxy.getState()).put("silent_millis", proxy.silentMillis())
         .put("reader_count", proxy.readerCount()).put("lag_records", proxy.lagRecords())
         .put("staleness_millis", proxy.stalenessMillis())
+        .put("cache_bytes", proxy.usage().memoryBytes() + proxy.usage().diskBytes())
+        .put("cache_disk_bytes", proxy.usage().diskBytes())
+        .put("readers", proxy.usage().readers().stream()
+            .map(reader -> new JsonObject().put("log", reader.logName())
+                .put("consumer", reader.consumerName().isEmpty() ? null : reader.consumerName())
+                .put("reader_count", reader.readerCount()).put("lag_records", reader.lagRecords()))
+            .toList())
         .put("http_address", proxy.httpAddress().map(Address::toString).orElse(null))
         .put("kafka_address", proxy.kafkaAddress().map(Address::toString).orElse(null));
   }

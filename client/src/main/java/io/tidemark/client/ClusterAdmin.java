@@ -30,7 +30,12 @@ public final class ClusterAdmin {
 
   /** Returns the running read proxies that one node knows, ordered by address. */
   public List<ProxyInfo> listProxies() {
-    var request = new NodeRequest.DescribeCluster(Optional.of(new NodeRequest.ProxySearch(false, "")));
+    return listProxyStates().stream().filter(proxy -> proxy.getState() != ProxyInfo.State.SILENT).toList();
+  }
+
+  /** Like {@link #listProxies}, but with those that have become silent in the last ten minutes. */
+  public List<ProxyInfo> listProxyStates() {
+    var request = new NodeRequest.DescribeCluster(Optional.of(NodeRequest.ProxySearch.FOR_OPERATOR));
     return client.callAnyNode(request, Response.class) instanceof ReadResponse.ProxyList list
         ? list.proxies().stream().sorted(Comparator.comparing(proxy -> proxy.address().toString())).toList()
         : List.of();

@@ -158,9 +158,9 @@ public final class Node {
     return services.fetchRanges();
   }
 
-  /** Returns the read proxies that have announced themselves to this node. */
+  /** Returns the read proxies that have announced themselves to this node, silent ones included. */
   public List<ProxyInfo> listProxies() {
-    return services.proxies().findProxies(new NodeRequest.ProxySearch(false, ""), "").proxies();
+    return services.proxies().findProxies(NodeRequest.ProxySearch.FOR_OPERATOR, "").proxies();
   }
 
   public NodeDirectory getNodeDirectory() {

@@ -1,5 +1,7 @@
 package io.tidemark.cli.cluster;
 
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.model.ProxyInfo;
 import io.tidemark.api.ClusterResults;
 import io.tidemark.api.JsonObject;
 import io.tidemark.cli.command.BaseCommand;
@@ -88,13 +90,21 @@ public final class ProxyCommand extends BaseCommand {
     return new CommandFailure("INVALID_CONFIGURATION", String.valueOf(cause.getMessage()));
   }
 
-  @Command(name = "list", description = "Show each running read proxy, with its readers and its lag.")
+  @Command(name = "list", description = "Show each read proxy, with its state, its cache and its readers.")
   static final class ListProxies extends ClientCommand {
     @Override
     protected void run(TidemarkClient client) {
-      getOutput().printList(client.getClusterAdmin().listProxies(), ClusterResults::convertProxy,
-          new Table("ADDRESS", "RACK", "READERS", "LAG"),
-          (table, proxy) -> table.addRow(proxy.address(), proxy.rack(), proxy.readerCount(), proxy.lagRecords()));
+      getOutput().printList(client.getClusterAdmin().listProxyStates(), ClusterResults::convertProxy,
+          new Table("ADDRESS", "RACK", "STATE", "LAG", "CACHE", "READERS", "SLOWEST READER"),
+          (table, proxy) -> table.addRow(proxy.address(), proxy.rack(), JsonObject.formatEnum(proxy.getState()),
+              proxy.lagRecords(), Units.formatSize(proxy.usage().memoryBytes() + proxy.usage().diskBytes()),
+              proxy.readerCount(),
+              proxy.usage().readers().stream().findFirst().map(ListProxies::describeReader).orElse("-")));
+    }
+
+    private static String describeReader(ProxyInfo.ReaderLag reader) {
+      return (reader.consumerName().isEmpty() ? "" : reader.consumerName() + " of ") + reader.logName() + ", "
+          + reader.lagRecords() + " records behind";
     }
   }
 }

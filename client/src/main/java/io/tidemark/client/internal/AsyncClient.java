@@ -261,9 +261,10 @@ public final class AsyncClient implements AutoCloseable {
   /**
    * Opens a stream of blocks from the replica or proxy at {@code address}. Call it on the event loop.
    *
-   * @param request a subscription without credit or a filter, by which the source checks rights and history
+   * @param request a subscription without credit or a filter, by which the source checks rights and history; or
+   *        a proxy's {@code SubscribePeer}
    */
-  public BlockStream openBlockStream(Address address, LogRequest.Subscribe request, BlockStream.Listener listener) {
+  public BlockStream openBlockStream(Address address, Message request, BlockStream.Listener listener) {
     return new BlockStream(context, address, request, listener);
   }
 

@@ -1,11 +1,12 @@
 package io.tidemark.client.internal;
 
+import io.tidemark.protocol.block.BlockRange;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Failure;
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
@@ -34,6 +35,9 @@ public final class BlockStream {
     /** Called last, unless the owner has closed the stream. A silent source fails it after 750 ms. */
     void onFailure(Failure failure);
 
+    /** Delivers an announcement, if the source is another proxy. */
+    default void onRanges(List<BlockRange> ranges) {}
+
     /** Called while a quota delays the stream. */
     default void onThrottled() {}
   }
@@ -44,7 +48,7 @@ public final class BlockStream {
   /** What the source lacks of the full credit. */
   private int usedCreditBytes = Limits.MAX_CREDIT_BYTES;
 
-  BlockStream(ClientContext context, Address address, LogRequest.Subscribe request, Listener listener) {
+  BlockStream(ClientContext context, Address address, Message request, Listener listener) {
     this.address = address;
     this.listener = listener;
     ResponseHandler handler = this::handleResponse;
@@ -89,6 +93,8 @@ public final class BlockStream {
       handlePart(data, payload);
     } else if (response instanceof ReadResponse.FetchRefused refusal) {
       listener.onRefused(refusal);
+    } else if (response instanceof ReadResponse.BlockRanges announcement) {
+      listener.onRanges(announcement.ranges());
     } else if (response instanceof ReadResponse.Subscribed subscribed) {
       listener.onOpened(subscribed);
     } else {

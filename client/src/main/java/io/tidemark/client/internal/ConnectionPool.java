@@ -71,7 +71,7 @@ final class ConnectionPool {
 
   /** Like the other {@code send}, but fails if the node at the address is not {@code nodeId}, unless that is 0. */
   Exchange send(Address address, int nodeId, Message request, List<ByteBuf> payload, ResponseHandler handler) {
-    boolean isBulk = request instanceof LogRequest.Subscribe || request instanceof SnapshotRequest.WriteSnapshotChunk
+    boolean isBulk = Exchange.opensStream(request) || request instanceof SnapshotRequest.WriteSnapshotChunk
         || request instanceof SnapshotRequest.ReadSnapshotChunk;
     return startExchange(isBulk ? bulkConnections : requestConnections, address, nodeId, request, payload, handler);
   }

@@ -1,5 +1,6 @@
 package io.tidemark.client.internal;
 
+import io.tidemark.protocol.message.ProxyRequest;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.protocol.ErrorCode;
@@ -38,6 +39,11 @@ final class Exchange {
     this.request = request;
     this.payload = payload;
     this.handler = handler;
+  }
+
+  /** Returns whether {@code request} is answered until it is cancelled. */
+  static boolean opensStream(Message request) {
+    return request instanceof LogRequest.Subscribe || request instanceof ProxyRequest.SubscribePeer;
   }
 
   /** Fails the exchange if its connection delivers no frame at all for this long. */
@@ -82,7 +88,7 @@ final class Exchange {
   void cancel() {
     if (!ended) {
       end();
-      if (request instanceof LogRequest.Subscribe) {
+      if (opensStream(request)) {
         sendControl(new StreamControl.Unsubscribe());
       }
     }
@@ -103,7 +109,8 @@ final class Exchange {
     if (response instanceof ReadResponse.Subscribed) {
       cancelTimeout();
     } else if (!(response instanceof ReadResponse.Records || response instanceof ReadResponse.BlockData
-        || response instanceof ReadResponse.FetchRefused)) {
+        || response instanceof ReadResponse.FetchRefused
+        || response instanceof ReadResponse.BlockRanges)) {
       end();
     }
     handler.onResponse(response, responsePayload);

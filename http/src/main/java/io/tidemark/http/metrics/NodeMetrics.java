@@ -1,5 +1,6 @@
 package io.tidemark.http.metrics;
 
+import java.util.function.Function;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmBufferPoolMetrics;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -112,9 +113,19 @@ final class NodeMetrics {
         .addGauge("tidemark_reader_limit_bytes_per_second",
             "What the node sends to readers at most, to protect appends.",
             egress -> egress.findLimit().orElse(Double.POSITIVE_INFINITY));
-    new GaugeFamilies<>(node.listProxies(),
-        proxy -> Labels.of("proxy", proxy.address().toString(), "proxy_rack", proxy.rack()), sink)
-        .addGauge("tidemark_proxy_readers", "The open subscriptions of a read proxy.", ProxyInfo::readerCount)
+    List<ProxyInfo> proxies = node.listProxies();
+    Function<ProxyInfo, Labels> getProxyLabels =
+        proxy -> Labels.of("proxy", proxy.address().toString(), "proxy_rack", proxy.rack());
+    new GaugeFamilies<>(proxies, getProxyLabels, sink).addGauge("tidemark_proxy_up",
+        "Whether the announcements of a read proxy arrive.", proxy -> proxy.silentMillis() == 0 ? 1 : 0);
+    new GaugeFamilies<>(proxies.stream().filter(proxy -> proxy.silentMillis() == 0).toList(), getProxyLabels, sink)
+        .addGauge("tidemark_proxy_readers", "The readers of a read proxy.", ProxyInfo::readerCount)
+        .addGauge("tidemark_proxy_reader_lag_records", "How far the slowest reader of a read proxy is behind.",
+            proxy -> proxy.usage().readers().stream().mapToDouble(ProxyInfo.ReaderLag::lagRecords).max().orElse(0))
+        .addGauge("tidemark_proxy_cache_memory_bytes", "The memory of a read proxy's cache.",
+            proxy -> (double) proxy.usage().memoryBytes())
+        .addGauge("tidemark_proxy_cache_disk_bytes", "The disk space that a read proxy uses for late readers.",
+            proxy -> (double) proxy.usage().diskBytes())
         .addGauge("tidemark_proxy_lag_records", "The most committed records of any log that a read proxy lacks.",
             proxy -> (double) proxy.lagRecords())
         .addGauge("tidemark_proxy_staleness_seconds",

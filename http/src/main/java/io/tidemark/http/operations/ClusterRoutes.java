@@ -25,7 +25,7 @@ public final class ClusterRoutes {
   }
 
   private static void listProxies(Call call) {
-    call.sendArray(call.getClient().getClusterAdmin().listProxies(), ClusterResults::convertProxy);
+    call.sendArray(call.getClient().getClusterAdmin().listProxyStates(), ClusterResults::convertProxy);
   }
 
   private static void listMoves(Call call) {

@@ -7,6 +7,7 @@ import { createNodeLink, formatListUrl } from './links.js';
 
 const MAX_MOVE_COUNT = 100;
 const MAX_OUTAGE_COUNT = 10;
+const MAX_PROXY_READER_COUNT = 3;
 const STALE_PROXY_MILLIS = 2000;
 const ROLE_NAMES = { learner: 'learner', read_replica: 'read-only', none: 'no member' };
 
@@ -76,11 +77,24 @@ export function showNodesPage(page, signal) {
 
 function renderProxies(proxies, isCurrent) {
   if (proxies.length === 0) return createNote('No read proxy is running. Readers connect to the replicas.');
-  const createStateBadge = (proxy) => (proxy.staleness_millis < STALE_PROXY_MILLIS ? createBadge('current', 'good')
-    : createBadge(`has not heard of a log for ${formatDuration(proxy.staleness_millis)}`, 'warning'));
-  return createTable(['Address', 'Rack', 'State', 'Readers#', 'Lag, records#', 'HTTP', 'Kafka'], proxies.map((proxy) => [
-    proxy.address, createClippedText(proxy.rack), isCurrent && createStateBadge(proxy), formatInteger(proxy.reader_count),
-    formatInteger(proxy.lag_records), proxy.http_address ?? '–', proxy.kafka_address ?? '–']));
+  return createTable(['Address', 'Rack', 'State', 'Lag, records#', 'Cache#', 'Readers#', 'Slowest readers', 'HTTP', 'Kafka'], proxies.map((proxy) => [
+    proxy.address, createClippedText(proxy.rack), isCurrent && createProxyBadge(proxy), formatInteger(proxy.lag_records),
+    formatSize(proxy.cache_bytes), formatInteger(proxy.reader_count),
+    createHtml('div', {}, ...proxy.readers.slice(0, MAX_PROXY_READER_COUNT).map(renderProxyReader)),
+    proxy.http_address ?? '–', proxy.kafka_address ?? '–']));
+}
+
+function createProxyBadge(proxy) {
+  if (proxy.state === 'silent') return createBadge(`silent for ${formatDuration(proxy.silent_millis)}`, 'critical');
+  if (proxy.staleness_millis >= STALE_PROXY_MILLIS) {
+    return createBadge(`has not heard of a log for ${formatDuration(proxy.staleness_millis)}`, 'warning');
+  }
+  return createBadge(proxy.state, proxy.state === 'current' ? 'good' : 'warning');
+}
+
+function renderProxyReader(reader) {
+  const name = reader.consumer === null ? reader.log : `${reader.consumer} of ${reader.log}`;
+  return createHtml('div', {}, createClippedText(name), `, ${formatCount(reader.lag_records, 'record')} behind`);
 }
 
 function renderNodes(allNodes, isStale) {

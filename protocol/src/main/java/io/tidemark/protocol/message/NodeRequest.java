@@ -51,8 +51,26 @@ public sealed interface NodeRequest extends Message {
     }
   }
 
-  /** Selects all read proxies, or with {@code nearOnly} those on the sender's host or in {@code rack}. */
-  record ProxySearch(boolean nearOnly, String rack) {}
+  /**
+   * Selects all read proxies, or with {@code nearOnly} those on the sender's host or in {@code rack}.
+   *
+   * @param includesStates whether to add the silent proxies, and each one's usage
+   * @param includesReaders whether that names logs and consumers; cleared unless the sender administers the cluster
+   */
+  record ProxySearch(boolean nearOnly, String rack, boolean includesStates, boolean includesReaders) {
+    /** Selects what an operator is shown. */
+    public static final ProxySearch FOR_OPERATOR = new ProxySearch(false, "", true, true);
+
+    /** Selects running proxies. */
+    public ProxySearch(boolean nearOnly, String rack) {
+      this(nearOnly, rack, false, false);
+    }
+
+    /** Returns this search for a sender who may not see every log. */
+    public ProxySearch withoutReaders() {
+      return new ProxySearch(nearOnly, rack, includesStates, false);
+    }
+  }
 
   /**
    * Answered with {@link Response.LogLocation}.

@@ -1,5 +1,6 @@
 package io.tidemark.protocol.message;
 
+import io.tidemark.protocol.block.BlockRange;
 import io.tidemark.protocol.block.BlockPart;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.Address;
@@ -99,6 +100,10 @@ public sealed interface ReadResponse extends Response {
    */
   @WireTag(10)
   record FetchRefused(long fetchId, Failure failure) implements ReadResponse {}
+
+  /** What a proxy serves to its peers. Each replaces the previous one of its stream. */
+  @WireTag(31)
+  record BlockRanges(List<BlockRange> ranges) implements ReadResponse {}
 
   @WireTag(129)
   record Version(LogVersion version) implements ReadResponse {}

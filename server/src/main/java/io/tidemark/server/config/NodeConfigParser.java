@@ -196,7 +196,7 @@ final class NodeConfigParser {
     return text.isEmpty() ? Optional.empty() : Optional.of(parsePath(text));
   }
 
-  private Path parsePath(String text) {
+  Path parsePath(String text) {
     if (text.isEmpty()) {
       throw new IllegalArgumentException("expected a path");
     }

@@ -13,23 +13,26 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * The settings of a read proxy. Apart from {@code bootstrap}, its keys are those of a node.
+ * The settings of a read proxy. Apart from {@code bootstrap} and the cache's disk, its keys are those of a node.
  *
  * @param clusterId the only cluster to serve, or empty for that of the bootstrap nodes
  * @param address where readers and other proxies reach it
  * @param httpAddress where HTTP readers reach it. It listens on that port of the host of {@code listenAddress}
  * @param kafkaAddress the same for Kafka consumers
- * @param tailCacheBytes the memory for the newest records of all logs together
+ * @param tailCacheBytes the memory for the records of all logs together; absent for a share of the host's
+ * @param cacheBytes the disk space in {@code cacheDirectory} for the records that late readers still need
  */
 public record ProxyConfig(String clusterId, List<Address> bootstrap, Address address, Address listenAddress,
     Optional<Address> httpAddress, Optional<Address> kafkaAddress,
-    String rack, int eventLoopCount, long tailCacheBytes, SecurityConfig security) {
+    String rack, int eventLoopCount, Optional<Long> tailCacheBytes, Path cacheDirectory, long cacheBytes,
+    SecurityConfig security) {
   private static final List<String> KEYS = List.of("bootstrap", "address", "rack", "listen-address", "http-address",
       "kafka-address", "cluster-id",
-      "event-loops", "tail-cache-bytes", "tls-ca-file", "tls-certificate-file", "tls-key-file", "accept-common-names",
+      "event-loops", "tail-cache-bytes", "cache-directory", "cache-bytes", "tls-ca-file", "tls-certificate-file", "tls-key-file", "accept-common-names",
       "max-connections", "authentication-timeout", "insecure");
-  /** They fit the memory of conf/proxy-jvm.options. */
-  private static final Map<String, String> DEFAULTS = Map.of("tail-cache-bytes", "96MiB", "max-connections", "4096");
+  /** The cache is not in /tmp, which is often in memory. */
+  private static final Map<String, String> DEFAULTS =
+      Map.of("cache-directory", "/var/tmp", "cache-bytes", "16GiB", "max-connections", "4096");
   private static final long MIN_CACHE_BYTES = 4 << 10;
   private static final int MAX_EVENT_LOOPS = 64;
 
@@ -77,7 +80,10 @@ public record ProxyConfig(String clusterId, List<Address> bootstrap, Address add
         parser.parseValue(NodeSetting.KAFKA_ADDRESS, SettingValues::parseOptionalAddress),
         parser.parseValue("rack", null, text -> Names.requireValidName("rack", text)),
         parser.parseValue(NodeSetting.EVENT_LOOPS, text -> SettingValues.parseInteger(text, MAX_EVENT_LOOPS)),
-        parser.parseValue(NodeSetting.TAIL_CACHE_BYTES, text -> SettingValues.parseSize(text, MIN_CACHE_BYTES)),
+        parser.parseValue("tail-cache-bytes", "",
+            text -> text.isEmpty() ? Optional.empty() : Optional.of(SettingValues.parseSize(text, MIN_CACHE_BYTES))),
+        parser.parseValue("cache-directory", null, parser::parsePath),
+        parser.parseValue("cache-bytes", null, text -> SettingValues.parseSize(text, 0)),
         security);
   }
 

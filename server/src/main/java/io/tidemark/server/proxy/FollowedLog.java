@@ -1,5 +1,11 @@
 package io.tidemark.server.proxy;
 
+import io.tidemark.protocol.block.BlockPart;
+import io.tidemark.protocol.block.PeerRanking;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.ErrorCode;
@@ -28,28 +34,42 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One history of a log that a proxy follows, as the source of its readers. */
-final class FollowedLog implements RecordSource, BacklogCursor.Log {
-  private static final Logger LOGGER = LoggerFactory.getLogger(FollowedLog.class);
+/**
+ * One history of a log that a proxy follows, as the source of its readers. The proxy receives the new records whatever
+ * its readers do, and each reader takes them from the cache at its own pace.
+ */
+final class FollowedLog implements RecordSource {
   /** How long readers wait for replicas that answer but send no records. Readers that leave add to their load. */
-  static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(10);
+  static final long READ_TIMEOUT_TICK_COUNT = ReadProxy.countTicks(READ_TIMEOUT.toSeconds());
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(FollowedLog.class);
   /** How long a log is followed without readers, for those that poll. */
-  private static final long LINGER_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long LINGER_TICK_COUNT = ReadProxy.countTicks(10);
+  /** A proxy that is behind fills its link, and only its own traffic waits for that. */
+  private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** Older records may be below the floor, of which peers know nothing, so each read of them is checked. */
+  private static final long MAX_PUSHED_LAG_BYTES = 16 << 20;
 
   /** A read of a record that the proxy has yet to receive. */
-  private record PendingRead(long offset, Consumer<Boolean> onDone) {}
+  private record PendingRead(long offset, Runnable onReceived) {}
 
   private final ProxyContext context;
   private final Response.LogLocation location;
   private final Runnable onClosed;
-  private final TailCache cache;
   private final ReadStateTracker tracker;
   private final LagMonitor lagMonitor;
+  private final LogBlocks blocks;
   private final FanOut fanOut;
   private final Queue<PendingRead> pendingReads = new PriorityQueue<>(Comparator.comparingLong(PendingRead::offset));
-  private @Nullable UpstreamStream upstream;
+  /** By offset, why no replica supplies a record. Each is kept for a tick, for the readers that waited for it. */
+  private final Map<Long, Failure> readFailures = new HashMap<>();
+  private Set<Long> expiringFailureOffsets = Set.of();
+  private @Nullable Upstream upstream;
+  private Set<PeerRanking.Member> rankedPeers = Set.of();
+  private @Nullable PeerRanking ranking;
   private @Nullable Failure closeReason;
-  private long lastUseNanos;
+  private long unusedTickCount;
   /** The end of the log while the callback of {@link #addReadBarrier} runs, and otherwise 0. */
   private long barrierEndOffset;
 
@@ -58,52 +78,62 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
     this.location = location;
     this.onClosed = onClosed;
     EventLoop loop = context.getEventLoop();
-    lastUseNanos = loop.getNanoTime();
-    cache = new TailCache(context.cacheBudget());
     tracker = new ReadStateTracker(context.client(), location, this::openUpstream, this::close);
     lagMonitor = new LagMonitor(context.client(), location, tracker::getReceivedOffset);
+    blocks = new LogBlocks(context, location, tracker, lagMonitor);
     Executor guardedExecutor = task -> loop.execute(() -> {
       if (closeReason == null) {
         task.run();
       }
     });
     fanOut = new FanOut(this, new ReadContext(context.getServerName(), location.name(), loop, guardedExecutor,
-        new CatchUpBudget(0, lastUseNanos), READ_TIMEOUT, READ_TIMEOUT));
+        new CatchUpBudget(0, loop.getNanoTime()), READ_TIMEOUT, READ_TIMEOUT));
   }
 
-  @Override
-  public Response.LogLocation getLocation() {
+  static Failure createTimeoutFailure() {
+    return Failure.of(ErrorCode.REPLICA_UNAVAILABLE, "no source has sent the records in time");
+  }
+
+  Response.LogLocation getLocation() {
     return location;
   }
 
-  @Override
-  public long getReceivedOffset() {
-    return tracker.getReceivedOffset();
+  LagMonitor getLagMonitor() {
+    return lagMonitor;
   }
 
-  @Override
-  public long getReceivedLeaderEpochId() {
-    return tracker.getReceivedLeaderEpochId();
+  List<FanOut.ReaderPosition> listReaders() {
+    return fanOut.listReaders();
   }
 
-  @Override
-  public long findMinActiveOffset(long minOffset) {
-    return fanOut.getReaderPositions().summarize(minOffset, context.getEventLoop().getNanoTime()).minActiveOffset();
+  /** Returns the bytes that the proxy must fetch in the next second to be current. */
+  long estimateLoadBytes() {
+    return upstream == null ? 0 : upstream.getFetcher().getLogBytesPerSecond() + upstream.getFetcher().getLagBytes()
+        + blocks.sumBacklogBytes();
   }
 
-  int getReaderCount() {
-    return fanOut.getSubscriptionCount();
+  boolean usesPeers() {
+    return ranking != null;
   }
 
-  long getLagRecords() {
-    return lagMonitor.getLagRecords();
+  /** Shares the log with {@code peers}, which may be none. */
+  void setPeers(Set<PeerRanking.Member> peers) {
+    if (!peers.equals(rankedPeers)) {
+      rankedPeers = peers;
+      ranking = peers.isEmpty() ? null
+          : new PeerRanking(location.logId(), new PeerRanking.Member(context.config().address(), context.config().rack()),
+              peers);
+    }
+    blocks.setRanking(ranking);
+  }
+
+  /** Returns the streams of the peers, once the proxy receives the log. */
+  Optional<PeerStreams> findPeerStreams() {
+    return upstream == null ? Optional.empty() : Optional.of(blocks.getPeers());
   }
 
   void openSubscription(Subscription subscription, boolean isLocal) {
-    if (subscription.isOpenedByPeer() && upstream != null && closeReason == null) {
-      // Another proxy opens a stripe, which must not wait until this one is current.
-      fanOut.openUncheckedSubscription(subscription);
-    } else if (isLocal) {
+    if (isLocal) {
       // Only a barrier updates the floor and the history here, so a local reader needs one too.
       addBarrier(Long.MAX_VALUE, passed -> {
         if (passed) {
@@ -117,22 +147,20 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
     }
   }
 
-  /** Runs the timeouts. A stale log is closed, so that its next reader starts a new upstream subscription. */
-  void onTick(long nowNanos) {
-    if (fanOut.hasSubscriptions()) {
-      lastUseNanos = nowNanos;
-    }
-    if (nowNanos - lastUseNanos > LINGER_NANOS || lagMonitor.detectPartition()
-        || measureStalenessNanos(nowNanos) > READ_TIMEOUT.toNanos()) {
+  /** Runs the timeouts. A stale log is closed, so that its next reader starts at the end of the log. */
+  void onTick() {
+    unusedTickCount = fanOut.hasSubscriptions() ? 0 : unusedTickCount + 1;
+    lagMonitor.onTick();
+    if (unusedTickCount > LINGER_TICK_COUNT || lagMonitor.isPartitioned()
+        || lagMonitor.getStaleTickCount() > READ_TIMEOUT_TICK_COUNT) {
       close(createUnavailableFailure());
-    } else {
-      if (upstream != null) {
-        upstream.updatePeers();
-      }
-      lagMonitor.pollIfDue(nowNanos);
-      tracker.checkBarriers();
-      fanOut.onDeadline();
+      return;
     }
+    blocks.getIndex().setMinReaderOffset(
+        listReaders().stream().mapToLong(FanOut.ReaderPosition::nextOffset).min().orElse(Long.MAX_VALUE));
+    readFailures.keySet().removeAll(expiringFailureOffsets);
+    expiringFailureOffsets = Set.copyOf(readFailures.keySet());
+    tracker.checkBarriers();
   }
 
   void close(Failure reason) {
@@ -140,17 +168,18 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
       return;
     }
     if (fanOut.hasSubscriptions()) {
-      LOGGER.warn("ending {} subscriptions to log {}: {}", getReaderCount(), location.name(), reason.message());
+      LOGGER.warn("ending {} subscriptions to log {}: {}", fanOut.getSubscriptionCount(), location.name(),
+          reason.message());
     }
     closeReason = reason;
     onClosed.run();
+    blocks.close(createUnavailableFailure());
+    context.backlogFetches().closeFetches(blocks);
     if (upstream != null) {
-      upstream.close();
+      blocks.closeUpstream(upstream);
     }
     tracker.close();
     fanOut.close();
-    context.cursors().closeCursors(this);
-    cache.clear();
   }
 
   @Override
@@ -197,7 +226,7 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
     tracker.addBarrier(maxEndOffset, passed -> {
       // Refused readers must not keep a stream alive that is too far behind to serve them.
       if (passed) {
-        lastUseNanos = context.getEventLoop().getNanoTime();
+        unusedTickCount = 0;
       }
       onDone.accept(passed);
     });
@@ -235,41 +264,55 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
     return true;
   }
 
-  /** A cursor fetches a new copy each time, while paused readers still hold the earlier ones. */
   @Override
   public boolean hasSingleCopy(long offset) {
-    return cache.containsOffset(offset);
+    Segment.Entry entry = blocks.getIndex().findByOffset(offset);
+    return entry != null && BlockCache.isShared(entry);
   }
 
   @Override
   public boolean prepareRead(long offset, Consumer<Boolean> onDone) {
     if (offset >= tracker.getReceivedOffset()) {
-      pendingReads.add(new PendingRead(offset, onDone));
+      pendingReads.add(new PendingRead(offset, () -> onDone.accept(true)));
       return false;
     }
-    return cache.containsOffset(offset) || context.cursors().prepareRead(this, offset, onDone);
-  }
-
-  @Override
-  public long getMinStripeOffset() {
-    return cache.findFirstOffset().orElse(tracker.getReceivedOffset());
+    if (blocks.containsOffset(offset) || readFailures.containsKey(offset)
+        || context.backlogFetches().findAwaitedChunk(blocks, offset).isPresent()) {
+      return true;
+    }
+    fetchRecord(offset, onDone);
+    return false;
   }
 
   @Override
   public void readRecords(long offset, int maxBytes, Consumer<ReadResult> onRead) {
-    List<RecordChunk> chunks = cache.containsOffset(offset)
-        ? RecordChunk.retainPrefix(cache.getChunksFrom(offset), maxBytes)
-        : context.cursors().readChunks(this, offset, maxBytes);
-    if (chunks.isEmpty() && closeReason == null) {
-      onRead.accept(new ReadResult(chunks, 0, context.cursors().findFailure(this, offset)));
-    } else {
-      completeRead(chunks, onRead);
-    }
+    context.cache().readChunks(blocks.getIndex(), offset, maxBytes, cached -> {
+      List<RecordChunk> chunks = cached.isEmpty()
+          ? RecordChunk.retainPrefix(context.backlogFetches().findAwaitedChunk(blocks, offset).stream().toList(), 0)
+          : cached;
+      if (closeReason != null) {
+        RecordChunk.releaseAll(chunks);
+      } else if (!chunks.isEmpty()) {
+        context.backlogFetches().recordRead(blocks, chunks.getLast().endOffset());
+        completeRead(chunks, onRead);
+      } else if (readFailures.containsKey(offset)) {
+        onRead.accept(new ReadResult(chunks, 0, Optional.of(readFailures.get(offset))));
+      } else {
+        // The cache's disk has failed.
+        fetchRecord(offset, canRetry -> {
+          if (canRetry) {
+            readRecords(offset, maxBytes, onRead);
+          } else {
+            onRead.accept(new ReadResult(chunks, 0));
+          }
+        });
+      }
+    });
   }
 
   @Override
   public long measureStalenessNanos(long nowNanos) {
-    return lagMonitor.measureStalenessNanos(nowNanos);
+    return lagMonitor.getStaleTickCount() * ReadProxy.TICK_INTERVAL_NANOS;
   }
 
   @Override
@@ -284,23 +327,38 @@ final class FollowedLog implements RecordSource, BacklogCursor.Log {
     return failure.missingRange().isPresent() || failure.code() == ErrorCode.UNKNOWN_LOG;
   }
 
-  private void openUpstream(ReadResponse.ReadState start) {
-    upstream =
-        new UpstreamStream(context, location, start, fanOut, lagMonitor, this::getMinStripeOffset, this::addChunk,
-            this::close);
+  private void fetchRecord(long offset, Consumer<Boolean> onDone) {
+    context.backlogFetches().awaitRecord(blocks, offset, failure -> {
+      // A conclusive BELOW_FLOOR concerns missing records above the floor, of which the proxy knows nothing.
+      Optional<Failure> finalFailure = failure.filter(cause -> cause.waitsForArchive()
+          || cause.code() == ErrorCode.CORRUPT_DATA || cause.code() == ErrorCode.BELOW_FLOOR && cause.conclusive());
+      finalFailure.ifPresent(cause -> readFailures.put(offset, cause));
+      if (closeReason == null) {
+        onDone.accept(failure.equals(finalFailure));
+      }
+    });
   }
 
-  private void addChunk(RecordChunk chunk) {
-    if (fanOut.hasSubscriptions()) {
-      chunk.batches().retain();
-      fanOut.addRecords(chunk, chunk.batches().readableBytes());
+  private void openUpstream(ReadResponse.ReadState start) {
+    upstream = blocks.openUpstream(context.streamClient(), start.endOffset(), start.endPosition().orElseThrow(),
+        QUEUE_NANOS, this::publishEntry, this::close);
+  }
+
+  private void publishEntry(Segment.Entry entry) {
+    if (entry.sizeBytes() == 0) {
+      return;
     }
-    tracker.recordChunk(chunk);
-    cache.addChunk(chunk);
+    BlockPart part = entry.part();
+    if (fanOut.hasSubscriptions()
+        && Objects.requireNonNull(upstream).getFetcher().getLagBytes() <= MAX_PUSHED_LAG_BYTES) {
+      fanOut.addRecords(new RecordChunk(part.firstOffset(), part.endOffset(), part.leaderEpochId(),
+          context.cache().retainBatches(entry)), entry.sizeBytes());
+    }
+    tracker.recordPart(part);
     lagMonitor.recordProgress();
     fanOut.publishRecords();
-    while (!pendingReads.isEmpty() && pendingReads.element().offset() < chunk.endOffset()) {
-      pendingReads.remove().onDone().accept(true);
+    while (!pendingReads.isEmpty() && pendingReads.element().offset() < part.endOffset()) {
+      pendingReads.remove().onReceived().run();
     }
     tracker.checkBarriers();
   }

@@ -1,5 +1,12 @@
 package io.tidemark.server.proxy;
 
+import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.block.PeerRanking;
+import io.tidemark.server.read.FanOut;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.log.LogDescriptor;
@@ -22,12 +29,18 @@ import java.util.concurrent.TimeUnit;
 /** The logs that a proxy follows: each from its first reader until it is idle, stale, restored or deleted. */
 final class FollowedLogs {
   private static final int MAX_LOG_COUNT = 4_096;
+  /** A log with a smaller share of {@link #directBytesPerSecond} is never worth the peers' messages. */
+  private static final int MIN_SHARED_LOG_DIVISOR = 32;
+  /** Proxies stop sharing a log only at a load that is lower by this factor. */
+  private static final int HYSTERESIS_FACTOR = 4;
 
   private final ProxyContext context;
+  private final long directBytesPerSecond;
   private final Map<Long, CompletableFuture<FollowedLog>> lookups = new HashMap<>();
   private final Map<Long, FollowedLog> logs = new LinkedHashMap<>();
 
-  FollowedLogs(ProxyContext context) {
+  FollowedLogs(ProxyContext context, long directBytesPerSecond) {
+    this.directBytesPerSecond = directBytesPerSecond;
     this.context = context;
   }
 
@@ -59,26 +72,67 @@ final class FollowedLogs {
     return lookup;
   }
 
-  ProxyInfo describeProxy() {
-    long nowNanos = context.getEventLoop().getNanoTime();
-    Collection<FollowedLog> all = logs.values();
-    return new ProxyInfo(context.config().address(), context.config().rack(),
-        all.stream().mapToInt(FollowedLog::getReaderCount).sum(),
-        all.stream().mapToLong(FollowedLog::getLagRecords).max().orElse(0),
-        TimeUnit.NANOSECONDS
-            .toMillis(all.stream().mapToLong(log -> log.measureStalenessNanos(nowNanos)).max().orElse(0)),
-        all.stream().sorted(Comparator.comparingInt(FollowedLog::getReaderCount).reversed())
-            .limit(Limits.MAX_ANNOUNCED_LOG_COUNT)
-            .map(log -> new ProxyInfo.LogLag(log.getLocation().logId(), log.getLagRecords())).toList(),
-        context.config().httpAddress(), context.config().kafkaAddress(), FormatVersion.CURRENT);
+  /** Returns the log if it is followed. */
+  Optional<FollowedLog> findFollowedLog(long logId) {
+    return Optional.ofNullable(logs.get(logId));
   }
 
-  void onTick(long nowNanos) {
-    List.copyOf(logs.values()).forEach(log -> log.onTick(nowNanos));
+  ProxyInfo describeProxy() {
+    Collection<FollowedLog> all = logs.values();
+    List<ProxyInfo.ReaderLag> readers = listReaders();
+    long nowNanos = context.getEventLoop().getNanoTime();
+    return new ProxyInfo(context.config().address(), context.config().rack(),
+        readers.stream().mapToInt(ProxyInfo.ReaderLag::readerCount).sum(),
+        all.stream().mapToLong(log -> log.getLagMonitor().getLagRecords()).max().orElse(0),
+        TimeUnit.NANOSECONDS
+            .toMillis(all.stream().mapToLong(log -> log.measureStalenessNanos(nowNanos)).max().orElse(0)),
+        all.stream().sorted(Comparator.comparingLong(FollowedLog::estimateLoadBytes).reversed())
+            .limit(Limits.MAX_ANNOUNCED_LOG_COUNT)
+            .map(log -> new ProxyInfo.LogLag(log.getLocation().logId(), log.getLagMonitor().getLagRecords())).toList(),
+        context.config().httpAddress(), context.config().kafkaAddress(), FormatVersion.CURRENT,
+        new ProxyInfo.Usage(all.stream().anyMatch(log -> log.getLagMonitor().isBehind()),
+            context.cache().getMemoryBytes(), context.cache().getDiskBytes(),
+            readers.stream().sorted(Comparator.comparingLong(ProxyInfo.ReaderLag::lagRecords).reversed())
+                .limit(ProxyInfo.MAX_LISTED_READER_COUNT).toList()),
+        0);
+  }
+
+  void onTick() {
+    List.copyOf(logs.values()).forEach(FollowedLog::onTick);
+    Map<Long, Set<PeerRanking.Member>> peersByLogId = new HashMap<>();
+    for (ProxyInfo peer : context.getPeers().get()) {
+      if (peer.formatVersion() >= FormatVersion.V5) {
+        var member = new PeerRanking.Member(peer.address(), peer.rack());
+        peer.logs().forEach(log -> peersByLogId.computeIfAbsent(log.logId(), _ -> new HashSet<>()).add(member));
+      }
+    }
+    long totalBytes = logs.values().stream().mapToLong(FollowedLog::estimateLoadBytes).sum();
+    logs.forEach((logId, log) -> {
+      Set<PeerRanking.Member> peers = peersByLogId.getOrDefault(logId, Set.of());
+      long minBytes = directBytesPerSecond / (peers.size() + 1) / (log.usesPeers() ? HYSTERESIS_FACTOR : 1);
+      boolean isShared =
+          totalBytes >= minBytes && log.estimateLoadBytes() >= minBytes / MIN_SHARED_LOG_DIVISOR;
+      log.setPeers(isShared ? peers : Set.of());
+    });
   }
 
   void close() {
     List.copyOf(logs.values()).forEach(log -> log.close(log.createUnavailableFailure()));
+  }
+
+  /** A reader has a subscription to each partition of its log, and those are listed as one. */
+  private List<ProxyInfo.ReaderLag> listReaders() {
+    Map<List<String>, ProxyInfo.ReaderLag> readers = new LinkedHashMap<>();
+    for (FollowedLog log : logs.values()) {
+      String logName = Partitions.getLogName(log.getLocation().name());
+      log.listReaders().stream().collect(Collectors.groupingBy(FanOut.ReaderPosition::consumerName, TreeMap::new,
+          Collectors.summarizingLong(reader -> Math.max(0, log.getLagMonitor().getEndOffset() - reader.nextOffset()))))
+          .forEach((consumerName, lags) -> readers.merge(List.of(logName, consumerName),
+              new ProxyInfo.ReaderLag(logName, consumerName, (int) lags.getCount(), lags.getMax()),
+              (first, second) -> new ProxyInfo.ReaderLag(logName, consumerName,
+                  Math.max(first.readerCount(), second.readerCount()), first.lagRecords() + second.lagRecords())));
+    }
+    return List.copyOf(readers.values());
   }
 
   private CompletableFuture<Optional<Response.LogLocation>> findLog(long logId, boolean acceptsUnconfirmed) {

@@ -12,12 +12,10 @@ import java.util.function.Supplier;
  *
  * @param client sends the queries, and receives no records
  * @param streamClient receives the new records
- * @param stripeBudget bounds the forwarded stripes, which cover more time per byte than the cached records
  * @param getPeers returns the other proxies that follow any of the same logs, as of the latest announcement
  */
-record ProxyContext(ProxyConfig config, AsyncClient client, AsyncClient streamClient, CacheBudget cacheBudget,
-    CacheBudget stripeBudget,
-    BacklogCursors cursors, Supplier<List<ProxyInfo>> getPeers) {
+record ProxyContext(ProxyConfig config, AsyncClient client, AsyncClient streamClient, BlockCache cache,
+    BacklogFetches backlogFetches, Supplier<List<ProxyInfo>> getPeers) {
   EventLoop getEventLoop() {
     return client.getEventLoop();
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.proxy;
 
+import java.util.function.Supplier;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.AsyncClient;
@@ -24,22 +25,30 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A process without a disk or a node id that serves subscriptions in place of the replicas. The first event loop
+ * A process without durable state or a node id that serves subscriptions in place of the replicas. The first event loop
  * receives and caches all logs, and the others send to their readers. With two loops or fewer, all do.
  */
 public final class ReadProxy {
+  static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final Logger LOGGER = LoggerFactory.getLogger(ReadProxy.class);
-  /** A proxy has a seventh of a node's memory for readers, so far fewer paused ones use it up. */
+  /** A proxy has less memory for readers than a node, so fewer paused ones use it up. */
   private static final int READ_STALL_SECONDS = 2;
   /** The uses of direct memory are each bounded, but cannot all reach their bounds together. */
   private static final double MAX_POOL_FRACTION = 0.875;
   /** For what no share counts: the classes, the connections, and decompressed batches of the largest size. */
   private static final long UNSHARED_HEAP_BYTES = 32 << 20;
-  static final long TICK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-  /** Stripes from peers get four times this, which covers 0.4 s of a 150 MB/s log. */
-  static final int UPSTREAM_WINDOW_BYTES = 16 << 20;
+  /** 27 s of a log at 156 MB/s. */
+  private static final long MAX_DEFAULT_CACHE_BYTES = 4L << 30;
+  /** The range of the direct memory for records on their way, which is otherwise a sixteenth of the host's. */
+  private static final long MIN_BUFFER_BYTES = 224 << 20;
+  private static final long MAX_BUFFER_BYTES = 1 << 30;
+  private static final int HEAP_BYTES_PER_PART = 320;
+  /** The events of this time share a wakeup and a write per connection. */
+  private static final long MIN_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final ProxyContext context;
+  private final ProxyHost host;
   private final AsyncClient backlogClient;
   private final NodeResources resources;
   private final ProxySecurity security;
@@ -47,51 +56,69 @@ public final class ReadProxy {
   private final FollowedLogs logs;
   private boolean stopped;
 
-  private ReadProxy(ProxyConfig config, Network network, ResourceLimits limits, RandomGenerator random) {
+  private ReadProxy(ProxyConfig config, Network network, ProxyHost host, RandomGenerator random) {
+    this.host = host;
+    ResourceLimits limits = host.limits();
+    long cacheBytes = selectCacheBytes(config, host);
+    long bufferBytes = Math.min(limits.directBytes() - cacheBytes,
+        Math.clamp(host.memoryBytes() / 16, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
     EventLoop loop = network.getEventLoops().getFirst();
-    ClientOptions.Builder options =
+    ClientOptions options =
         ClientOptions.builder().clusterId(config.clusterId()).rack(config.rack()).actor("proxy").useProxies(false)
-            .shareReads(false);
+            .build();
     // Each has its own connections, so that no answer waits behind records, and no new record behind old ones.
-    var client =
-        new AsyncClient(network, loop, config.bootstrap(), options.build(), new SplittableRandom(random.nextLong()));
-    var streamClient =
-        new AsyncClient(network, loop, config.bootstrap(), options.readWindowBytes(UPSTREAM_WINDOW_BYTES).build(),
-            new SplittableRandom(random.nextLong()));
-    backlogClient = new AsyncClient(network, loop, config.bootstrap(),
-        options.readWindowBytes(BacklogCursor.LARGE_WINDOW_BYTES).build(), new SplittableRandom(random.nextLong()));
-    var sharedLimits = new ResourceLimits(Math.max(limits.heapBytes() / 2, limits.heapBytes() - UNSHARED_HEAP_BYTES),
-        limits.directBytes(), limits.descriptorCount());
-    // A proxy takes no batches, and its caches need most of a node's share for those.
-    resources = new NodeResources(sharedLimits, loop, READ_STALL_SECONDS, limits.directBytes() / 32);
+    Supplier<AsyncClient> createClient =
+        () -> new AsyncClient(network, loop, config.bootstrap(), options, new SplittableRandom(random.nextLong()));
+    AsyncClient client = createClient.get();
+    backlogClient = createClient.get();
+    var sharedLimits = new ResourceLimits(Math.max(limits.heapBytes() / 2, limits.heapBytes() / 4 * 3 - UNSHARED_HEAP_BYTES),
+        bufferBytes, limits.descriptorCount());
+    // A proxy takes no batches.
+    resources = new NodeResources(sharedLimits, loop, READ_STALL_SECONDS, bufferBytes / 32);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);
     announcer = new Announcer(client);
-    BooleanSupplier isMemoryLow = () -> network.getAllocator() instanceof ByteBufAllocatorMetricProvider pool
-        && pool.metric().usedDirectMemory() > MAX_POOL_FRACTION * limits.directBytes();
-    context =
-        new ProxyContext(config, client, streamClient, new CacheBudget(config.tailCacheBytes() * 3 / 4, isMemoryLow),
-            new CacheBudget(config.tailCacheBytes() / 4, isMemoryLow),
-            new BacklogCursors(backlogClient), announcer::getPeers);
-    logs = new FollowedLogs(context);
+    var cache = new BlockCache(
+        new BlockCache.Capacity(cacheBytes, config.cacheBytes(), limits.heapBytes() / 4 / HEAP_BYTES_PER_PART),
+        network.getAllocator(), host.spillFile(), loop);
+    BooleanSupplier areBuffersLow = () -> network.getAllocator() instanceof ByteBufAllocatorMetricProvider pool
+        && pool.metric().usedDirectMemory() - cache.getMemoryBytes() > MAX_POOL_FRACTION * bufferBytes;
+    context = new ProxyContext(config, client, createClient.get(), cache,
+        new BacklogFetches(backlogClient, cache, areBuffersLow), announcer::getPeers);
+    logs = new FollowedLogs(context, host.directBytesPerSecond());
   }
 
   /** Listens, and announces the proxy once a node answers. {@code network} carries the proxy's own credentials. */
-  public static ReadProxy start(ProxyConfig config, Network network, ResourceLimits limits, RandomGenerator random)
+  public static ReadProxy start(ProxyConfig config, Network network, ProxyHost host, RandomGenerator random)
       throws IOException {
-    if (config.tailCacheBytes() > limits.directBytes() / 3) {
-      throw new IllegalArgumentException("tail-cache-bytes=" + Units.formatSize(config.tailCacheBytes())
-          + " exceeds a third of the direct memory; lower it, or raise -XX:MaxDirectMemorySize");
-    }
-    var proxy = new ReadProxy(config, network, limits, random);
+    var proxy = new ReadProxy(config, network, host, random);
     List<EventLoop> loops = network.getEventLoops();
+    loops.forEach(loop -> loop.setMinIterationInterval(MIN_ITERATION_NANOS));
     network.listen(config.listenAddress(), loops.size() > 2 ? loops.subList(1, loops.size()) : loops,
         proxy::acceptConnection);
     proxy.context.getEventLoop().execute(() -> {
       proxy.announcer.announceRepeatedly(proxy.logs::describeProxy);
       proxy.runTick();
     });
-    LOGGER.info("the read proxy of rack {} listens on {}", config.rack(), config.listenAddress());
+    LOGGER.info("the read proxy of rack {} listens on {}, and caches up to {} in memory and {} in {}", config.rack(),
+        config.listenAddress(), Units.formatSize(selectCacheBytes(config, host)), Units.formatSize(config.cacheBytes()),
+        config.cacheDirectory());
     return proxy;
+  }
+
+  static long countTicks(long seconds) {
+    return TimeUnit.SECONDS.toNanos(seconds) / TICK_INTERVAL_NANOS;
+  }
+
+  private static long selectCacheBytes(ProxyConfig config, ProxyHost host) {
+    long directBytes = host.limits().directBytes();
+    long maxBytes = Math.max(directBytes / 3, directBytes - MAX_BUFFER_BYTES);
+    long cacheBytes =
+        config.tailCacheBytes().orElse(Math.min(maxBytes, Math.min(host.memoryBytes() / 8, MAX_DEFAULT_CACHE_BYTES)));
+    if (cacheBytes > maxBytes) {
+      throw new IllegalArgumentException("tail-cache-bytes=" + Units.formatSize(cacheBytes) + " exceeds the "
+          + Units.formatSize(maxBytes) + " that the direct memory leaves; lower it, or raise -XX:MaxDirectMemorySize");
+    }
+    return cacheBytes;
   }
 
   public ProxySecurity getSecurity() {
@@ -119,6 +146,7 @@ public final class ReadProxy {
       stopped = true;
       announcer.close();
       logs.close();
+      context.cache().close();
       backlogClient.close();
       context.streamClient().close();
       context.client().close();
@@ -135,9 +163,9 @@ public final class ReadProxy {
 
   private void runTick() {
     if (!stopped) {
-      context.cacheBudget().evictExcess();
-      context.stripeBudget().evictExcess();
-      logs.onTick(context.getEventLoop().getNanoTime());
+      logs.onTick();
+      context.backlogFetches().onTick();
+      context.cache().onTick(host.isMemoryLow().getAsBoolean());
       context.getEventLoop().schedule(TICK_INTERVAL_NANOS, this::runTick);
     }
   }

@@ -1,5 +1,6 @@
 package io.tidemark.server.proxy;
 
+import io.tidemark.protocol.block.BlockPart;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.state.LeaderEpochIndex;
@@ -9,7 +10,6 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.server.read.RecordChunk;
 import io.tidemark.server.read.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -107,10 +107,10 @@ final class ReadStateTracker {
     sendQuery();
   }
 
-  /** Notes that the proxy has received {@code chunk}. Call {@link #checkBarriers} once readers can get it. */
-  void recordChunk(RecordChunk chunk) {
-    receivedOffset = chunk.endOffset();
-    receivedLeaderEpochId = chunk.leaderEpochId();
+  /** Notes that the proxy has received {@code part}. Call {@link #checkBarriers} once readers can get it. */
+  void recordPart(BlockPart part) {
+    receivedOffset = part.endOffset();
+    receivedLeaderEpochId = part.leaderEpochId();
   }
 
   /** Completes the barriers whose records have arrived, or whose time is up. */
@@ -160,7 +160,8 @@ final class ReadStateTracker {
         BARRIER_TIMEOUT).whenComplete((response, error) -> client.getEventLoop().execute(() -> {
           querying = false;
           List<Barrier> covered = removeQueuedBarriers(coveredCount);
-          if (!closed && response instanceof ReadResponse.ReadState answer) {
+          // A node before format 5 serves no blocks.
+          if (!closed && response instanceof ReadResponse.ReadState answer && answer.endPosition().isPresent()) {
             stateNanos = client.getEventLoop().getNanoTime();
             applyState(answer, heldOffset, heldLeaderEpochId);
             covered.forEach(barrier -> answeredBarriers

@@ -1,5 +1,9 @@
 package io.tidemark.server.proxy;
 
+import io.tidemark.protocol.message.ProxyRequest;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
@@ -16,13 +20,18 @@ import io.tidemark.server.security.ProxySecurity;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
 
-/** Serves the subscriptions of one authenticated client of a proxy. Its other requests belong to the nodes. */
+/** Serves the subscriptions of one authenticated client or peer of a proxy. Its other requests belong to the nodes. */
 final class ReaderConnection implements ConnectionListener {
+  private static final int MAX_PEER_STREAM_COUNT = 4_096;
+
   private final ProxyContext context;
   private final FollowedLogs logs;
   private final NodeResources resources;
   private final ProxySecurity.ReaderRights rights;
   private final ClientSubscriptions subscriptions = new ClientSubscriptions();
+  /** By request id. Used on the proxy's first event loop. */
+  private final Map<Long, PeerStreams.Stream> peerStreams = new HashMap<>();
+  private boolean isPeer;
 
   ReaderConnection(ProxyContext context, FollowedLogs logs, NodeResources resources,
       ProxySecurity.ReaderRights rights) {
@@ -38,6 +47,14 @@ final class ReaderConnection implements ConnectionListener {
       case LogRequest.Subscribe request -> subscriptions.openSubscription(
           subscription -> context.getEventLoop().execute(() -> admitSubscription(connection, request, subscription)),
           connection, requestId, request, resources);
+      case ProxyRequest.SubscribePeer _ when !rights.mayActAsPeer() -> connection.send(requestId,
+          Failure.of(ErrorCode.ACCESS_DENIED, "only another read proxy may fetch blocks from " + context.getServerName()));
+      case ProxyRequest.SubscribePeer request -> {
+        isPeer = true;
+        context.getEventLoop().execute(() -> openPeerStream(connection, requestId, request.logId()));
+      }
+      case StreamControl control when isPeer -> context.getEventLoop()
+          .execute(() -> controlPeerStream(requestId, control));
       case StreamControl control -> subscriptions.controlSubscription(requestId, control);
       case NodeRequest.Ping _ -> connection.send(requestId, Response.DONE);
       default -> connection.send(requestId, Failure.of(ErrorCode.INVALID_ARGUMENT, context.getServerName()
@@ -49,6 +66,31 @@ final class ReaderConnection implements ConnectionListener {
   public void onClosed(Connection connection, String reason) {
     subscriptions.close();
     rights.close();
+    if (isPeer) {
+      context.getEventLoop().execute(() -> peerStreams.values().forEach(PeerStreams.Stream::close));
+    }
+  }
+
+  /** A peer does not make the proxy follow a log. */
+  private void openPeerStream(Connection connection, long requestId, long logId) {
+    peerStreams.values().removeIf(PeerStreams.Stream::isClosed);
+    Optional<PeerStreams> streams = logs.findFollowedLog(logId).flatMap(FollowedLog::findPeerStreams);
+    if (peerStreams.size() >= MAX_PEER_STREAM_COUNT || peerStreams.containsKey(requestId)) {
+      connection.send(requestId, Failure.of(ErrorCode.LIMIT_EXCEEDED,
+          "request id " + requestId + " is in use, or the connection has " + MAX_PEER_STREAM_COUNT + " streams"));
+    } else if (streams.isEmpty()) {
+      connection.send(requestId,
+          Failure.of(ErrorCode.REPLICA_UNAVAILABLE, context.getServerName() + " does not follow log " + logId));
+    } else {
+      peerStreams.put(requestId, streams.get().openStream(connection, requestId));
+    }
+  }
+
+  private void controlPeerStream(long requestId, StreamControl control) {
+    PeerStreams.Stream stream = peerStreams.get(requestId);
+    if (stream != null) {
+      stream.handleControl(control);
+    }
   }
 
   private void admitSubscription(Connection connection, LogRequest.Subscribe request, Subscription subscription) {

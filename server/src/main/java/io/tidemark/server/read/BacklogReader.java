@@ -125,8 +125,6 @@ final class BacklogReader {
   private void retryRead(PendingRead read, boolean canRetry) {
     Subscription subscription = read.subscription();
     if (canRetry) {
-      // The source keeps the records for a reader that advances, which this one could not while it waited.
-      subscription.getPosition().update(read.offset(), context.eventLoop().getNanoTime());
       subscription.getEventLoop().execute(subscription::resumeRead);
     } else if (checkRead(read, read.offset())) {
       subscription.fail(source.createUnavailableFailure());

@@ -1,5 +1,7 @@
 package io.tidemark.server.read;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.state.LeaderEpochIndex;
 import io.tidemark.protocol.ErrorCode;
@@ -35,13 +37,16 @@ public final class FanOut {
   private static final int MIN_JOINING_READER_COUNT = 4;
   private static final int READER_LINGER_CHECK_COUNT = 50;
 
+  /** A subscription, which has been sent the records below {@code nextOffset}. */
+  public record ReaderPosition(String consumerName, long nextOffset) {}
+
   private final RecordSource source;
   private final ReadContext context;
   private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
   private final BacklogReader backlog;
   private final DecompressedBatches decompressedBatches = new DecompressedBatches();
   private final ForwardedStripes forwardedStripes = new ForwardedStripes();
-  private final ReaderPositions readerPositions = new ReaderPositions();
+  private final Set<Subscription> subscriptions = new LinkedHashSet<>();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
   private int subscriptionCount;
@@ -74,11 +79,6 @@ public final class FanOut {
     }
   }
 
-  /** Opens a subscription for which the caller knows that neither a barrier nor the source's state is needed. */
-  public void openUncheckedSubscription(Subscription subscription) {
-    startSubscription(subscription, true);
-  }
-
   /** Returns whether there are subscriptions, or were recently, as with a reader that polls. */
   public boolean hasReaders() {
     return subscriptionCount > 0 || remainingLingerCheckCount > 0;
@@ -88,8 +88,11 @@ public final class FanOut {
     return subscriptionCount;
   }
 
-  public ReaderPositions getReaderPositions() {
-    return readerPositions;
+  /** Returns the open subscriptions. */
+  public List<ReaderPosition> listReaders() {
+    return subscriptions.stream()
+        .map(subscription -> new ReaderPosition(subscription.getRequest().consumerName(), subscription.getSentOffset()))
+        .toList();
   }
 
   /** Returns whether any subscription is open; otherwise {@link #addRecords} can be skipped. */
@@ -207,7 +210,7 @@ public final class FanOut {
       backlog.cancelRead(subscription);
       subscriptionCount--;
       pushedCount -= subscription.getRequest().creditBytes() > 0 ? 1 : 0;
-      readerPositions.removePosition(subscription.getPosition());
+      subscriptions.remove(subscription);
       remainingLingerCheckCount = READER_LINGER_CHECK_COUNT;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
@@ -267,10 +270,8 @@ public final class FanOut {
     } else if (backlog.checkOffset(subscription, startOffset, subscription::fail)) {
       subscriptionCount++;
       pushedCount += request.creditBytes() > 0 ? 1 : 0;
-      if (!subscription.isOpenedByPeer()) {
-        subscription.getPosition().update(startOffset, context.eventLoop().getNanoTime());
-        readerPositions.addPosition(subscription.getPosition());
-      }
+      subscription.setSentOffset(startOffset);
+      subscriptions.add(subscription);
       LogVersion version = source.getVersion();
       if (startOffset > endOffset) {
         // The reader's first token covers startOffset, and a later leadership may have written the records before it.

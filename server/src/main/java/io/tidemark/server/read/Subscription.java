@@ -48,7 +48,8 @@ public final class Subscription {
   private final MemoryQuota quota;
   /** The number of reservations whose records have yet to leave the node. */
   private final AtomicInteger unsentCount = new AtomicInteger();
-  private final ReaderPositions.Position position = new ReaderPositions.Position();
+  /** The end of the records that were sent, for other threads. */
+  private volatile long sentOffset;
 
   private @Nullable SubscriberGroup group;
   private @Nullable FilteredSender filteredSender;
@@ -177,8 +178,12 @@ public final class Subscription {
     return request;
   }
 
-  ReaderPositions.Position getPosition() {
-    return position;
+  long getSentOffset() {
+    return sentOffset;
+  }
+
+  void setSentOffset(long offset) {
+    sentOffset = offset;
   }
 
   MemoryQuota getQuota() {
@@ -385,7 +390,7 @@ public final class Subscription {
       }
     }
     hasExhaustedCredit = creditBytes <= 0;
-    position.update(chunks.getLast().endOffset(), getEventLoop().getNanoTime());
+    sentOffset = chunks.getLast().endOffset();
   }
 
   private void sendMessage(List<RecordChunk> chunks, ReadResponse.Records header, boolean isCongested,

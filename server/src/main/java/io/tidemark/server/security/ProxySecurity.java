@@ -166,6 +166,11 @@ public final class ProxySecurity implements ConnectionGate {
       });
     }
 
+    /** Returns whether the sender may fetch the blocks of any log, whose floor and history nobody checks for it. */
+    public boolean mayActAsPeer() {
+      return reader.kind() != Identity.Kind.USER;
+    }
+
     /** Ends the repeated checks. */
     @Override
     public void close() {

@@ -86,6 +86,26 @@ class ProxyAccessTest {
   }
 
   @Test
+  void namesReadersOnlyToAdministrators() throws Exception {
+    cluster.admin.getAccess().addGrant(new Grant("auditor", Right.READ, LOG, ""));
+    TidemarkClient user = cluster.connectClient(cluster.createUserCredentials("auditor"));
+    try (LogReader _ = followThroughProxy(user)) {
+      SecureCluster.waitUntil("the reader is listed",
+          () -> !cluster.admin.getClusterAdmin().listProxies().getFirst().usage().readers().isEmpty());
+
+      assertThat(user.getClusterAdmin().listProxies().getFirst().usage().readers()).isEmpty();
+    }
+  }
+
+  @Test
+  void servesNoBlocksToUserWhoClaimsToBeAPeer() throws IOException {
+    try (RawConnection connection = cluster.openConnection(Address.parse(proxyAddress), cluster.createUserCredentials("admin"))) {
+      assertThat(connection.sendRequest(new ProxyRequest.SubscribePeer(1))).isInstanceOfSatisfying(Failure.class,
+          failure -> assertThat(failure.code()).isEqualTo(ErrorCode.ACCESS_DENIED));
+    }
+  }
+
+  @Test
   void acceptsNoProxyRequestFromUser() throws IOException {
     var claimed =
         new ProxyInfo(Address.parse(proxyAddress), "rack-9", 0, 0, 0, List.of(), Optional.empty(), Optional.empty(), 0);

@@ -1,5 +1,6 @@
 package io.tidemark.server.security;
 
+import io.tidemark.protocol.model.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
@@ -132,7 +133,11 @@ final class SecureCluster implements AutoCloseable {
 
   /** Opens a connection that sends any message, with no client library between. */
   RawConnection openConnection(int nodeId, Credentials credentials) {
-    return new RawConnection(network.withCredentials(credentials), getConfig(nodeId).listenAddress());
+    return openConnection(getConfig(nodeId).listenAddress(), credentials);
+  }
+
+  RawConnection openConnection(Address address, Credentials credentials) {
+    return new RawConnection(network.withCredentials(credentials), address);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.tidemark.simulation.cluster;
 
+import io.tidemark.server.proxy.ProxyHost;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.proxy.ReadProxy;
@@ -21,6 +22,7 @@ public final class SimulatedProxy {
   private final int hostId;
   private final String hostName;
   private final ProxyConfig config;
+  private final SimulatedSpillFile spillFile = new SimulatedSpillFile();
   private @Nullable Run run;
 
   private record Run(SimulatedProcess process, ProcessNetwork sockets, ReadProxy proxy) {}
@@ -42,6 +44,10 @@ public final class SimulatedProxy {
     return config.address();
   }
 
+  public SimulatedSpillFile getSpillFile() {
+    return spillFile;
+  }
+
   /** Starts the process, or resumes it if it is paused. */
   public void start() {
     traceAction("is started or resumed");
@@ -53,9 +59,11 @@ public final class SimulatedProxy {
     var process = new SimulatedProcess(world.scheduler(), world.createClock(), task -> world.runTask(hostName, task));
     ProcessNetwork sockets = world.network().attachProcess(hostId, process, IntStream.range(0, EVENT_LOOP_COUNT)
         .mapToObj(_ -> new SimulatedEventLoop(process, world.parameters().maxTaskDelayNanos)).toList());
+    // Proxies share even the smallest load, so that every run with several of them covers their streams.
+    var host = new ProxyHost(ResourceLimits.UNLIMITED, Long.MAX_VALUE, () -> false, spillFile, 0);
     try {
       run = new Run(process, sockets,
-          ReadProxy.start(config, sockets, ResourceLimits.UNLIMITED, world.scheduler().getRandom().createChild()));
+          ReadProxy.start(config, sockets, host, world.scheduler().getRandom().createChild()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

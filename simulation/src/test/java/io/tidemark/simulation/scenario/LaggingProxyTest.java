@@ -19,7 +19,7 @@ class LaggingProxyTest extends Scenario {
   private final ClientOptions.Builder options = ClientOptions.builder().rack("readers");
   private final TailReader reader = new TailReader(this, 0, options);
   private final MessageRule heldRecords = cluster.getNetwork()
-      .addRule(frame -> frame.receiverId() == proxy.getHostId() && frame.message() instanceof ReadResponse.Records);
+      .addRule(frame -> frame.receiverId() == proxy.getHostId() && frame.message() instanceof ReadResponse.BlockData);
 
   @BeforeEach
   void appendDelayedRecords() {

@@ -32,7 +32,7 @@ class LateReaderTest extends StripedReadScenario {
     var currentReader = startReader(proxy, 0);
     runLoad(1, ofMillis(2_000));
     cluster.getNetwork().addObserver(frame -> {
-      if (frame.receiverId() == proxy.getHostId() && frame.message() instanceof ReadResponse.Records) {
+      if (frame.receiverId() == proxy.getHostId() && frame.message() instanceof ReadResponse.BlockData) {
         proxyBytes += frame.payload().readableBytes();
       }
     });
@@ -46,9 +46,25 @@ class LateReaderTest extends StripedReadScenario {
       runLoad(0.5, ofMillis(100));
     }
 
-    // The backlog and the new records once each for the late readers, and the new records for the cache.
-    double neededBytes = STREAM_BYTES_PER_SECOND * (2 + elapsedMillis / 1e3);
-    assertThat(proxyBytes / neededBytes).isLessThan(1.6);
+    // The backlog and the new records, once each.
+    double neededBytes = STREAM_BYTES_PER_SECOND * (2 + 0.5 * elapsedMillis / 1e3);
+    assertThat(proxyBytes / neededBytes).isLessThan(1.2);
+  }
+
+  @Test
+  void readerCatchesUpOnALinkWithoutRoomForASecondStreamAndDelaysNoOther() {
+    SimulatedProxy proxy = cluster.addProxy("readers", "2MiB");
+    cluster.getNetwork().getBandwidthLimits().limitIngress(proxy.getHostId(), 1.5 * STREAM_BYTES_PER_SECOND);
+    cluster.runFor(ofSeconds(1));
+    readers.add(startReader(proxy, 0));
+    runLoad(1, ofSeconds(1));
+    TailReader lateReader = startReader(proxy, 0);
+
+    // The link needs 2 s.
+    ReadMeasurement current = measureReads(3_000);
+
+    assertThat(current.getLagMillis(1)).isLessThan(150);
+    assertThat(readers.getFirst().nextOffset - lateReader.nextOffset).isLessThan(1_000);
   }
 
   private TailReader startReader(SimulatedProxy proxy, long fromOffset) {

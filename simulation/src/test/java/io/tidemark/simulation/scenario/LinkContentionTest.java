@@ -27,24 +27,6 @@ class LinkContentionTest extends LoadScenario {
     super(Environment.NETWORK_NAMESPACES);
   }
 
-  /** The proxy receives the new records for its cache, and again for the reader. */
-  @Test
-  void expectedToFailLateReaderOfAProxyGainsOnALinkThatIsFasterThanTheLog() {
-    SimulatedProxy proxy = cluster.addProxy("readers", "2MiB");
-    cluster.getNetwork().getBandwidthLimits().limitIngress(proxy.getHostId(), 1.5 * STREAM_BYTES_PER_SECOND);
-    cluster.runFor(ofSeconds(1));
-    TailReader currentReader = startReader(proxy);
-    runLoad(LOAD, ofSeconds(3));
-    TailReader lateReader = startReader(proxy);
-    long initialLag = currentReader.nextOffset;
-
-    runLoad(LOAD, ofSeconds(3));
-
-    assertThat(getCommittedLog().getCommitOffset() - lateReader.nextOffset).isGreaterThan(initialLag);
-    finishMeasurement();
-    lateReader.awaitEndOfLog();
-  }
-
   /** Only subscriptions wait for the limit that protects replication. */
   @Test
   void expectedToFailSnapshotDownloadsDelayNoAppend() {
@@ -77,11 +59,5 @@ class LinkContentionTest extends LoadScenario {
 
     measureLoad(1, ofMillis(1_000));
     assertThat(measureLoad(1, ofMillis(300)).getLatency(0.5)).isLessThan(ofMillis(25));
-  }
-
-  private TailReader startReader(SimulatedProxy proxy) {
-    SimulatedClient host = cluster.createClient(ClientOptions.builder());
-    return new TailReader(this, SubscriptionSpec.followFrom(0).withProxy(Optional.of(proxy.getAddress())), host,
-        host.getAsyncClient());
   }
 }

@@ -3,7 +3,7 @@ package io.tidemark.simulation.scenario;
 import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.simulation.cluster.SimulatedProxy;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,7 @@ class ProxyRecoveryTest extends StripedReadScenario {
 
     ReadMeasurement repaired = measureReads(500);
     assertThat(repaired.getLagMillis(0.5)).isLessThan(50);
-    assertThat(repaired.replicaCopies()).as("only one backup reads each replaced slot").isLessThan(1.6);
+    assertThat(repaired.replicaCopies()).as("only one proxy reads each unit in its place").isLessThan(1.6);
   }
 
   @Test
@@ -36,9 +36,11 @@ class ProxyRecoveryTest extends StripedReadScenario {
     SimulatedProxy paused = cluster.getProxies().getFirst();
     paused.pause();
     runLoad(1, ofMillis(1_500));
+    long lateOffset = getCommittedLog().getCommitOffset() - 5_000;
     List<Long> fetchedOffsets = new ArrayList<>();
     cluster.getNetwork().addObserver(frame -> {
-      if (frame.message() instanceof LogRequest.Subscribe request && request.creditBytes() > 0 && cluster.getProxies()
+      if (frame.message() instanceof StreamControl.FetchBlocks request
+          && request.fromOffset() < lateOffset && cluster.getProxies()
           .stream().anyMatch(proxy -> !proxy.equals(paused) && proxy.getHostId() == frame.senderId())) {
         fetchedOffsets.add(request.fromOffset());
       }

@@ -74,7 +74,7 @@ class ReadProxyTest extends Scenario {
     List<Response.LogLocation> logs = IntStream.range(0, 20)
         .mapToObj(index -> cluster.createLog("log-" + index, Map.of("max-bytes", "4MiB"))).toList();
     logs.forEach(location -> new Producer(cluster, client, location).appendRecord());
-    MessageRule records = holdFramesToProxy(ReadResponse.Records.class);
+    MessageRule records = holdFramesToProxy(ReadResponse.BlockData.class);
     MessageRule refusals = cluster.getNetwork()
         .addRule(frame -> frame.senderId() == proxy.getHostId() && frame.message() instanceof Failure);
 
@@ -129,7 +129,7 @@ class ReadProxyTest extends Scenario {
   void reusesNoBarrierThatBeganBeforeReaderArrived() {
     followInRack();
     MessageRule states = holdFramesToProxy(ReadResponse.ReadState.class);
-    MessageRule records = holdFramesToProxy(ReadResponse.Records.class);
+    MessageRule records = holdFramesToProxy(ReadResponse.BlockData.class);
     startRead(0, "");
     runUntil("the answer to the first barrier", () -> states.getMatchCount() == 1);
     producer.appendRecord();

@@ -29,7 +29,7 @@ abstract class StripedReadScenario extends LoadScenario {
     super(environment);
     streamBytesPerMilli = 150e3 * environment.scale;
     cluster.getNetwork().addObserver(frame -> {
-      if (frame.message() instanceof ReadResponse.Records && frame.senderId() <= cluster.getNodes().size()) {
+      if (frame.message() instanceof ReadResponse && frame.senderId() <= cluster.getNodes().size()) {
         replicaBytes += frame.payload().readableBytes();
       }
     });

@@ -28,8 +28,8 @@ class StripedReadTest extends StripedReadScenario {
     addProxies(8, 1, "64MiB");
     measureReads(700);
     ReadMeasurement steady = measureReads(200);
-    assertThat(steady.getLagMillis(1)).isLessThan(20);
-    assertThat(steady.replicaCopies()).isBetween(0.9, 1.4);
+    assertThat(steady.getLagMillis(1)).isLessThan(50);
+    assertThat(steady.replicaCopies()).isBetween(0.9, 1.2);
 
     cluster.getProxies().getFirst().pause();
     readers.removeFirst().subscription.close();
@@ -37,6 +37,6 @@ class StripedReadTest extends StripedReadScenario {
     assertThat(measureReads(500).getLagMillis(1)).isLessThan(300);
     ReadMeasurement repaired = measureReads(200);
     assertThat(repaired.getLagMillis(1)).isLessThan(50);
-    assertThat(repaired.replicaCopies()).isLessThan(3.5);
+    assertThat(repaired.replicaCopies()).isLessThan(1.2);
   }
 }

@@ -24,6 +24,7 @@ final class TailReader implements SubscriptionListener {
   int subscribeCount;
   /** Whether the reader returns no credit. */
   boolean paused;
+  private int withheldCreditBytes;
 
   TailReader(Scenario scenario, long fromOffset) {
     this(scenario, fromOffset, ClientOptions.builder());
@@ -58,12 +59,19 @@ final class TailReader implements SubscriptionListener {
   public void onRecords(ByteBuf batches, long fromOffset, long toOffset, long visibleOffset) {
     assertThat(fromOffset).isEqualTo(nextOffset);
     nextOffset = toOffset;
+    withheldCreditBytes += paused ? batches.readableBytes() : 0;
     subscription.returnCredit(paused ? 0 : batches.readableBytes());
   }
 
   @Override
   public void onFailure(TidemarkException exception) {
     assertThat(exception.getCode()).isEqualTo(ErrorCode.CLOSED);
+  }
+
+  void resume() {
+    paused = false;
+    subscription.returnCredit(withheldCreditBytes);
+    withheldCreditBytes = 0;
   }
 
   SimulatedNode awaitServingNode() {
