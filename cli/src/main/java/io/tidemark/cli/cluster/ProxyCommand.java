@@ -1,7 +1,5 @@
 package io.tidemark.cli.cluster;
 
-import io.tidemark.protocol.Units;
-import io.tidemark.protocol.model.ProxyInfo;
 import io.tidemark.api.ClusterResults;
 import io.tidemark.api.JsonObject;
 import io.tidemark.cli.command.BaseCommand;
@@ -11,6 +9,8 @@ import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.http.ProxyHttpListener;
 import io.tidemark.kafka.ProxyKafkaListener;
+import io.tidemark.protocol.Units;
+import io.tidemark.protocol.model.ProxyInfo;
 import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.process.ProxyProcess;
 import java.io.IOException;

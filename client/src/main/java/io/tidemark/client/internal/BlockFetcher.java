@@ -242,7 +242,8 @@ public final class BlockFetcher {
       sources.values().stream().filter(source -> source.isReplica && !rankedReplicas.contains(source.address)).toList()
           .forEach(this::removeSource);
     }
-    boolean isBusy = Math.max(getLogBytesPerSecond(), Math.min(getLagBytes(), limitPosition - position)) > MIN_BUSY_BYTES;
+    boolean isBusy =
+        Math.max(getLogBytesPerSecond(), Math.min(getLagBytes(), limitPosition - position)) > MIN_BUSY_BYTES;
     long usableCount = sources.values().stream().filter(source -> source.isReplica && !isStalled(source)).count();
     for (int index = 0; index < rankedReplicas.size(); index++) {
       Address address = rankedReplicas.get(index);
@@ -354,7 +355,8 @@ public final class BlockFetcher {
     BlockPart part = received.part();
     ReceivedPart previous = earlyParts.get(part.fromPosition());
     if (previous == null || previous.part().endPosition() < part.endPosition()) {
-      earlyParts.put(part.fromPosition(), new ReceivedPart(part, received.batches().retain(), received.isFromReplica()));
+      earlyParts.put(part.fromPosition(),
+          new ReceivedPart(part, received.batches().retain(), received.isFromReplica()));
       if (previous != null) {
         previous.batches().release();
       }

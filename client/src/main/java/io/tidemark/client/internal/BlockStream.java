@@ -1,10 +1,10 @@
 package io.tidemark.client.internal;
 
-import io.tidemark.protocol.block.BlockRange;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.MalformedDataException;
+import io.tidemark.protocol.block.BlockRange;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ReadResponse;

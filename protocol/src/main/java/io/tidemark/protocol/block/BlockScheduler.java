@@ -49,6 +49,7 @@ public final class BlockScheduler {
   /** A source whose latency exceeds twice the mean by this much is avoided, until its estimate has decayed. */
   private static final long SLOW_SOURCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final double LATENCY_DECAY_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final long MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long NOT_DUE = -1;
 
   /** Sends the scheduler's messages. It must not call the scheduler. */
@@ -433,7 +434,7 @@ public final class BlockScheduler {
     long bestCost = Long.MAX_VALUE;
     for (int index = 0; index < replicas.size(); index++) {
       Source replica = replicas.get((int) ((firstIndex + index) % replicas.size()));
-      long cost = (isSlow(replica) ? Integer.MAX_VALUE : 0L) + (isBacklog ? 0 : replica.fetches.size());
+      long cost = isBacklog && !isSlow(replica) ? 0 : (replica.fetches.size() + 1) * (replica.latencyNanos + MIN_LATENCY_NANOS);
       if (isUsable(replica, unit, sourceWindowCount) && cost < bestCost) {
         best = replica;
         bestCost = cost;

@@ -1,7 +1,7 @@
 package io.tidemark.protocol.message;
 
-import io.tidemark.protocol.block.BlockRange;
 import io.tidemark.protocol.block.BlockPart;
+import io.tidemark.protocol.block.BlockRange;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.FetchRange;

@@ -1,7 +1,5 @@
 package io.tidemark.protocol.block;
 
-import java.util.Objects;
-import java.util.stream.Stream;
 import io.tidemark.protocol.model.Address;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -10,12 +8,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -324,7 +324,8 @@ final class ProxyFleet {
     private void announceRange(Subscription stream) {
       var range = new BlockRange(startPosition, position, Long.MAX_VALUE);
       if (stream.isOpen && !isReplica) {
-        send(stream, stream.client, 0, () -> stream.client.getScheduler().recordRanges(member.address(), List.of(range)));
+        send(stream, stream.client, 0,
+            () -> stream.client.getScheduler().recordRanges(member.address(), List.of(range)));
       }
     }
 

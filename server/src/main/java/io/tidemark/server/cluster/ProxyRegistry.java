@@ -1,6 +1,5 @@
 package io.tidemark.server.cluster;
 
-import java.util.function.Function;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.Failure;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -75,7 +75,8 @@ public final class ProxyRegistry {
             && (!search.nearOnly() || other.isOnHost(peerHost) || other.proxy().rack().equals(search.rack())),
         other -> search.includesStates()
             ? other.proxy().toListed(
-                other.isSilent(nowNanos) ? Math.max(1, TimeUnit.NANOSECONDS.toMillis(nowNanos - other.announcedNanos())) : 0,
+                other.isSilent(nowNanos) ? Math.max(1, TimeUnit.NANOSECONDS.toMillis(nowNanos - other.announcedNanos()))
+                    : 0,
                 search.includesReaders())
             : other.proxy().retainLogs(Set.of()),
         peerHost);

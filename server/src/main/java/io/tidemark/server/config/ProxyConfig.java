@@ -28,7 +28,8 @@ public record ProxyConfig(String clusterId, List<Address> bootstrap, Address add
     SecurityConfig security) {
   private static final List<String> KEYS = List.of("bootstrap", "address", "rack", "listen-address", "http-address",
       "kafka-address", "cluster-id",
-      "event-loops", "tail-cache-bytes", "cache-directory", "cache-bytes", "tls-ca-file", "tls-certificate-file", "tls-key-file", "accept-common-names",
+      "event-loops", "tail-cache-bytes", "cache-directory", "cache-bytes", "tls-ca-file", "tls-certificate-file",
+      "tls-key-file", "accept-common-names",
       "max-connections", "authentication-timeout", "insecure");
   /** The cache is not in /tmp, which is often in memory. */
   private static final Map<String, String> DEFAULTS =

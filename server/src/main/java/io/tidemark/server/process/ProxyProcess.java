@@ -1,7 +1,14 @@
 package io.tidemark.server.process;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.tidemark.server.config.ProxyConfig;
 import io.tidemark.server.proxy.ProxyHost;
+import io.tidemark.server.proxy.ReadProxy;
+import io.tidemark.server.security.NodeTls;
+import io.tidemark.transport.Credentials;
+import io.tidemark.transport.Network;
+import io.tidemark.transport.netty.NettyNetwork;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -9,13 +16,6 @@ import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import io.tidemark.server.config.ProxyConfig;
-import io.tidemark.server.proxy.ReadProxy;
-import io.tidemark.server.security.NodeTls;
-import io.tidemark.transport.Credentials;
-import io.tidemark.transport.Network;
-import io.tidemark.transport.netty.NettyNetwork;
-import java.io.IOException;
 
 /** A running read proxy with its threads. It keeps nothing durable, so it needs no orderly shutdown. */
 public final class ProxyProcess implements AutoCloseable {

@@ -55,7 +55,8 @@ final class BlockCache {
     limitBytes = capacity.memoryBytes();
     segmentBytes = (int) Math.min(MAX_SEGMENT_BYTES, capacity.memoryBytes() / MIN_SEGMENT_COUNT);
     spilledSegments =
-        new SpilledSegments(spillFile, loop, segmentBytes, capacity.diskBytes(), this::releaseMemory, this::dropEntries);
+        new SpilledSegments(spillFile, loop, segmentBytes, capacity.diskBytes(), this::releaseMemory,
+            this::dropEntries);
   }
 
   /** Returns the present limit of the memory. */

@@ -1,14 +1,10 @@
 package io.tidemark.server.proxy;
 
-import io.tidemark.protocol.block.BlockPart;
-import io.tidemark.protocol.block.PeerRanking;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.block.BlockPart;
+import io.tidemark.protocol.block.PeerRanking;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.ReplicaRequest;
@@ -23,10 +19,14 @@ import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.transport.EventLoop;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.PriorityQueue;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -48,6 +48,8 @@ final class FollowedLog implements RecordSource {
   private static final long LINGER_TICK_COUNT = ReadProxy.countTicks(10);
   /** A proxy that is behind fills its link, and only its own traffic waits for that. */
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /** Four times a node's, since the wakeups of the readers take the processors of the same host. */
+  private static final long PUSH_INTERVAL_NANOS_PER_READER = TimeUnit.MILLISECONDS.toNanos(1);
   /** Older records may be below the floor, of which peers know nothing, so each read of them is checked. */
   private static final long MAX_PUSHED_LAG_BYTES = 16 << 20;
 
@@ -87,7 +89,7 @@ final class FollowedLog implements RecordSource {
       }
     });
     fanOut = new FanOut(this, new ReadContext(context.getServerName(), location.name(), loop, guardedExecutor,
-        new CatchUpBudget(0, loop.getNanoTime()), READ_TIMEOUT, READ_TIMEOUT));
+        new CatchUpBudget(0, loop.getNanoTime()), READ_TIMEOUT, READ_TIMEOUT), PUSH_INTERVAL_NANOS_PER_READER);
   }
 
   static Failure createTimeoutFailure() {
@@ -121,7 +123,8 @@ final class FollowedLog implements RecordSource {
     if (!peers.equals(rankedPeers)) {
       rankedPeers = peers;
       ranking = peers.isEmpty() ? null
-          : new PeerRanking(location.logId(), new PeerRanking.Member(context.config().address(), context.config().rack()),
+          : new PeerRanking(location.logId(),
+              new PeerRanking.Member(context.config().address(), context.config().rack()),
               peers);
     }
     blocks.setRanking(ranking);

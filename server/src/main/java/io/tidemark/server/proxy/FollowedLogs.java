@@ -1,30 +1,30 @@
 package io.tidemark.server.proxy;
 
-import io.tidemark.protocol.Partitions;
-import io.tidemark.protocol.block.PeerRanking;
-import io.tidemark.server.read.FanOut;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.stream.Collectors;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Limits;
+import io.tidemark.protocol.Partitions;
+import io.tidemark.protocol.block.PeerRanking;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ProxyInfo;
+import io.tidemark.server.read.FanOut;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
 /** The logs that a proxy follows: each from its first reader until it is idle, stale, restored or deleted. */
 final class FollowedLogs {

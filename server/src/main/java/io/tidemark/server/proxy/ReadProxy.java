@@ -1,6 +1,5 @@
 package io.tidemark.server.proxy;
 
-import java.util.function.Supplier;
 import io.netty.buffer.ByteBufAllocatorMetricProvider;
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.internal.AsyncClient;
@@ -20,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,8 +71,9 @@ public final class ReadProxy {
         () -> new AsyncClient(network, loop, config.bootstrap(), options, new SplittableRandom(random.nextLong()));
     AsyncClient client = createClient.get();
     backlogClient = createClient.get();
-    var sharedLimits = new ResourceLimits(Math.max(limits.heapBytes() / 2, limits.heapBytes() / 4 * 3 - UNSHARED_HEAP_BYTES),
-        bufferBytes, limits.descriptorCount());
+    var sharedLimits =
+        new ResourceLimits(Math.max(limits.heapBytes() / 2, limits.heapBytes() / 4 * 3 - UNSHARED_HEAP_BYTES),
+            bufferBytes, limits.descriptorCount());
     // A proxy takes no batches.
     resources = new NodeResources(sharedLimits, loop, READ_STALL_SECONDS, bufferBytes / 32);
     security = new ProxySecurity(config, network.getCredentials().tls(), client, resources);

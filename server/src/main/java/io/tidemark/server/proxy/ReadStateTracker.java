@@ -1,10 +1,10 @@
 package io.tidemark.server.proxy;
 
-import io.tidemark.protocol.block.BlockPart;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.state.LeaderEpochIndex;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.block.BlockPart;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;

@@ -1,9 +1,5 @@
 package io.tidemark.server.proxy;
 
-import io.tidemark.protocol.message.ProxyRequest;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.protocol.ErrorCode;
@@ -11,6 +7,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.ProxyRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.server.read.Subscription;
@@ -19,6 +16,9 @@ import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.server.security.ProxySecurity;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
 
 /** Serves the subscriptions of one authenticated client or peer of a proxy. Its other requests belong to the nodes. */
 final class ReaderConnection implements ConnectionListener {
@@ -48,7 +48,8 @@ final class ReaderConnection implements ConnectionListener {
           subscription -> context.getEventLoop().execute(() -> admitSubscription(connection, request, subscription)),
           connection, requestId, request, resources);
       case ProxyRequest.SubscribePeer _ when !rights.mayActAsPeer() -> connection.send(requestId,
-          Failure.of(ErrorCode.ACCESS_DENIED, "only another read proxy may fetch blocks from " + context.getServerName()));
+          Failure.of(ErrorCode.ACCESS_DENIED,
+              "only another read proxy may fetch blocks from " + context.getServerName()));
       case ProxyRequest.SubscribePeer request -> {
         isPeer = true;
         context.getEventLoop().execute(() -> openPeerStream(connection, requestId, request.logId()));

@@ -1,7 +1,5 @@
 package io.tidemark.server.read;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.core.state.LeaderEpochIndex;
 import io.tidemark.protocol.ErrorCode;
@@ -12,10 +10,12 @@ import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 
@@ -42,6 +42,7 @@ public final class FanOut {
 
   private final RecordSource source;
   private final ReadContext context;
+  private final long intervalNanosPerReader;
   private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
   private final BacklogReader backlog;
   private final DecompressedBatches decompressedBatches = new DecompressedBatches();
@@ -59,6 +60,12 @@ public final class FanOut {
   private boolean publishScheduled;
 
   public FanOut(RecordSource source, ReadContext context) {
+    this(source, context, INTERVAL_NANOS_PER_READER);
+  }
+
+  /** Lets each reader lengthen the interval between pushes by {@code intervalNanosPerReader}, within its limits. */
+  public FanOut(RecordSource source, ReadContext context, long intervalNanosPerReader) {
+    this.intervalNanosPerReader = intervalNanosPerReader;
     this.source = source;
     this.context = context;
     backlog = new BacklogReader(source, context, this::getSubscriptionCount);
@@ -152,7 +159,7 @@ public final class FanOut {
     }
     nextPublishNanos = groups.isEmpty()
         ? now
-        : now + Math.clamp(pushedCount * INTERVAL_NANOS_PER_READER, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+        : now + Math.clamp(pushedCount * intervalNanosPerReader, MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
     unpublishedBytes = 0;
     publishedOffset = visibleOffset;
     List<RecordChunk> chunks =

@@ -135,8 +135,10 @@ final class RequestGuard implements ConnectionListener {
                     : new ReadResponse.ReaderQuota(security.getQuota(request.reader().name()))));
         case NodeRequest.DescribeCluster request when request.proxySearch()
             .filter(NodeRequest.ProxySearch::includesReaders).isPresent()
-            && security.checkAccess(identity, Permission.CLUSTER_ADMIN).isPresent() -> target.onMessage(connection, requestId,
-                new NodeRequest.DescribeCluster(request.proxySearch().map(NodeRequest.ProxySearch::withoutReaders)), payload);
+            && security.checkAccess(identity, Permission.CLUSTER_ADMIN).isPresent() ->
+            target.onMessage(connection, requestId,
+                new NodeRequest.DescribeCluster(request.proxySearch().map(NodeRequest.ProxySearch::withoutReaders)),
+                payload);
         case NodeRequest.ListLogs request -> listVisibleLogs(request, responder);
         case NodeRequest.ListLeaders request -> listVisibleLeaders(request, responder);
         case NodeRequest.ListMoves request -> listVisibleMoves(request, responder);

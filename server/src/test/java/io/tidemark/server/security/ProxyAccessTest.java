@@ -99,7 +99,8 @@ class ProxyAccessTest {
 
   @Test
   void servesNoBlocksToUserWhoClaimsToBeAPeer() throws IOException {
-    try (RawConnection connection = cluster.openConnection(Address.parse(proxyAddress), cluster.createUserCredentials("admin"))) {
+    try (RawConnection connection =
+        cluster.openConnection(Address.parse(proxyAddress), cluster.createUserCredentials("admin"))) {
       assertThat(connection.sendRequest(new ProxyRequest.SubscribePeer(1))).isInstanceOfSatisfying(Failure.class,
           failure -> assertThat(failure.code()).isEqualTo(ErrorCode.ACCESS_DENIED));
     }

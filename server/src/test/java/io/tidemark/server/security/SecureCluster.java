@@ -1,11 +1,11 @@
 package io.tidemark.server.security;
 
-import io.tidemark.protocol.model.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.FormatVersion;
+import io.tidemark.protocol.model.Address;
 import io.tidemark.server.Node;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.process.NodeProcess;

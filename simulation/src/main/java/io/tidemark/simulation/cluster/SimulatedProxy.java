@@ -1,8 +1,8 @@
 package io.tidemark.simulation.cluster;
 
-import io.tidemark.server.proxy.ProxyHost;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.server.config.ProxyConfig;
+import io.tidemark.server.proxy.ProxyHost;
 import io.tidemark.server.proxy.ReadProxy;
 import io.tidemark.server.runtime.ResourceLimits;
 import io.tidemark.simulation.network.ProcessNetwork;

@@ -1,18 +1,13 @@
 package io.tidemark.simulation.scenario;
 
 import static java.time.Duration.ofMillis;
-import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
-import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.model.SnapshotInfo;
-import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedNode;
-import io.tidemark.simulation.cluster.SimulatedProxy;
 import java.time.Duration;
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;

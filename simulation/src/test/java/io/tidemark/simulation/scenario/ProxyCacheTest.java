@@ -1,11 +1,11 @@
 package io.tidemark.simulation.scenario;
 
-import io.tidemark.protocol.message.Failure;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.model.ProxyInfo;
@@ -39,7 +39,8 @@ class ProxyCacheTest extends Scenario {
     cluster.getNetwork().addObserver(
         frame -> failureCount += frame.senderId() == proxy.getHostId() && frame.message() instanceof Failure ? 1 : 0);
     cluster.getNetwork()
-        .addObserver(frame -> receivedBytes += frame.receiverId() == proxy.getHostId() ? frame.payload().readableBytes() : 0);
+        .addObserver(
+            frame -> receivedBytes += frame.receiverId() == proxy.getHostId() ? frame.payload().readableBytes() : 0);
   }
 
   @Test
@@ -127,6 +128,7 @@ class ProxyCacheTest extends Scenario {
 
   private List<ProxyInfo> listProxies(NodeRequest.ProxySearch search) {
     var request = new NodeRequest.DescribeCluster(Optional.of(search));
-    return ((ReadResponse.ProxyList) cluster.awaitResult(client.getAsyncClient().callAnyNode(request, TIMEOUT))).proxies();
+    return ((ReadResponse.ProxyList) cluster.awaitResult(client.getAsyncClient().callAnyNode(request, TIMEOUT)))
+        .proxies();
   }
 }

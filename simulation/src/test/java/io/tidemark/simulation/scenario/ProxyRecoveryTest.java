@@ -41,7 +41,7 @@ class ProxyRecoveryTest extends StripedReadScenario {
     cluster.getNetwork().addObserver(frame -> {
       if (frame.message() instanceof StreamControl.FetchBlocks request
           && request.fromOffset() < lateOffset && cluster.getProxies()
-          .stream().anyMatch(proxy -> !proxy.equals(paused) && proxy.getHostId() == frame.senderId())) {
+              .stream().anyMatch(proxy -> !proxy.equals(paused) && proxy.getHostId() == frame.senderId())) {
         fetchedOffsets.add(request.fromOffset());
       }
     });
