@@ -238,7 +238,7 @@ public final class BlockFetcher {
   private void reviewReplicas(long nowNanos) {
     if (nowNanos - nextRankingNanos >= 0) {
       nextRankingNanos = nowNanos + RANKING_INTERVAL_NANOS;
-      rankedReplicas = client.rankReplicas(location, false);
+      rankedReplicas = client.rankReplicas(location, getLogBytesPerSecond() > MIN_BUSY_BYTES);
       sources.values().stream().filter(source -> source.isReplica && !rankedReplicas.contains(source.address)).toList()
           .forEach(this::removeSource);
     }

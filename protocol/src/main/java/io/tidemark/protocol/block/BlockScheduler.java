@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * count, which are known to exist. Later ones are asked for ahead of time, and arrive as they are committed.
  * <li>A unit comes from the least busy peer that holds it; or else from a {@linkplain PeerRanking higher-ranked} peer
  * that is about to fetch it; or else from a replica.
- * <li>A request is repeated elsewhere only once clearly later ones were answered, or nothing arrives at all. A host that
- * is slow itself therefore repeats nothing.
+ * <li>A request is repeated elsewhere only once clearly later ones were answered, or nothing arrives at all. A host
+ * that is slow itself therefore repeats nothing.
  * </ol>
  */
 public final class BlockScheduler {
@@ -328,7 +328,7 @@ public final class BlockScheduler {
     for (Source source : sources.values()) {
       source.dueCount = 0;
       if (runNanos - source.decayNanos >= TICK_INTERVAL_NANOS) {
-        source.latencyNanos /= 1 + (runNanos - source.decayNanos) / LATENCY_DECAY_NANOS;
+        source.latencyNanos = (long) (source.latencyNanos / (1 + (runNanos - source.decayNanos) / LATENCY_DECAY_NANOS));
         source.decayNanos = runNanos;
       }
     }
@@ -434,7 +434,8 @@ public final class BlockScheduler {
     long bestCost = Long.MAX_VALUE;
     for (int index = 0; index < replicas.size(); index++) {
       Source replica = replicas.get((int) ((firstIndex + index) % replicas.size()));
-      long cost = isBacklog && !isSlow(replica) ? 0 : (replica.fetches.size() + 1) * (replica.latencyNanos + MIN_LATENCY_NANOS);
+      long cost =
+          isBacklog && !isSlow(replica) ? 0 : (replica.fetches.size() + 1) * (replica.latencyNanos + MIN_LATENCY_NANOS);
       if (isUsable(replica, unit, sourceWindowCount) && cost < bestCost) {
         best = replica;
         bestCost = cost;

@@ -57,7 +57,7 @@ final class BacklogFetches {
     }
   }
 
-  /** Returns the unretained records at {@code offset} that a reader has waited for, even if they have left the cache. */
+  /** Returns the unretained records at {@code offset} that a reader has waited for, even after their eviction. */
   Optional<RecordChunk> findAwaitedChunk(LogBlocks log, long offset) {
     return fetches.stream().filter(fetch -> fetch.log.equals(log))
         .flatMap(fetch -> Optional.ofNullable(fetch.awaitedChunk).stream())

@@ -1,5 +1,6 @@
 package io.tidemark.server.proxy;
 
+import java.util.concurrent.Executor;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BlockCache {
   private static final int MAX_SEGMENT_BYTES = 4 << 20;
+  private static final int PAGE_BYTES = 4 << 10;
   private static final int MIN_SEGMENT_COUNT = 16;
   /** A peer that is further behind reads from the replicas. A smaller load thus takes less memory. */
   private static final long MAX_AGE_TICK_COUNT = ReadProxy.countTicks(60);
@@ -36,6 +38,8 @@ final class BlockCache {
 
   private final Capacity capacity;
   private final ByteBufAllocator allocator;
+  private final EventLoop loop;
+  private final Executor allocationExecutor;
   private final int segmentBytes;
   private final Deque<Segment> segments = new ArrayDeque<>();
   private final SpilledSegments spilledSegments;
@@ -47,9 +51,14 @@ final class BlockCache {
   private long limitBytes;
   private long entryCount;
   private long tick;
+  private boolean isAllocating;
   private boolean closed;
 
-  BlockCache(Capacity capacity, ByteBufAllocator allocator, SpillFile spillFile, EventLoop loop) {
+  /** While the cache grows, {@code allocationExecutor} takes the page faults of each next segment. */
+  BlockCache(Capacity capacity, ByteBufAllocator allocator, SpillFile spillFile, EventLoop loop,
+      Executor allocationExecutor) {
+    this.loop = loop;
+    this.allocationExecutor = allocationExecutor;
     this.capacity = capacity;
     this.allocator = allocator;
     limitBytes = capacity.memoryBytes();
@@ -82,6 +91,7 @@ final class BlockCache {
     int sizeBytes = batches.readableBytes();
     if (segments.isEmpty() || getMemory(segments.getLast()).writableBytes() < sizeBytes) {
       segments.add(new Segment(allocateBuffer(Math.max(segmentBytes, sizeBytes))));
+      allocateSpareBuffer();
     }
     Segment segment = segments.getLast();
     ByteBuf memory = getMemory(segment);
@@ -208,6 +218,25 @@ final class BlockCache {
     return allocator.directBuffer(sizeBytes, sizeBytes);
   }
 
+  private void allocateSpareBuffer() {
+    // The first segment may last a quiet proxy for ever.
+    if (isAllocating || spareBuffer != null || segments.size() < 2 || usedBytes + segmentBytes > limitBytes) {
+      return;
+    }
+    isAllocating = true;
+    usedBytes += segmentBytes;
+    allocationExecutor.execute(() -> {
+      ByteBuf buffer = allocator.directBuffer(segmentBytes, segmentBytes);
+      for (int index = 0; index < segmentBytes; index += PAGE_BYTES) {
+        buffer.setByte(index, 0);
+      }
+      loop.execute(() -> {
+        isAllocating = false;
+        recycleBuffer(buffer);
+      });
+    });
+  }
+
   private boolean canReuseSpare(int sizeBytes) {
     return spareBuffer != null && spareBuffer.capacity() == sizeBytes;
   }
@@ -237,10 +266,14 @@ final class BlockCache {
     ByteBuf memory = getMemory(segment);
     segment.memory = null;
     usedBytes += memory.capacity();
+    recycleBuffer(memory);
+  }
+
+  private void recycleBuffer(ByteBuf buffer) {
     if (closed) {
-      memory.release();
-    } else if (!tryFreeBuffer(memory)) {
-      pinnedBuffers.add(memory);
+      buffer.release();
+    } else if (!tryFreeBuffer(buffer)) {
+      pinnedBuffers.add(buffer);
     }
   }
 

@@ -80,7 +80,7 @@ public final class ReadProxy {
     announcer = new Announcer(client);
     var cache = new BlockCache(
         new BlockCache.Capacity(cacheBytes, config.cacheBytes(), limits.heapBytes() / 4 / HEAP_BYTES_PER_PART),
-        network.getAllocator(), host.spillFile(), loop);
+        network.getAllocator(), host.spillFile(), loop, network.addPrivateEventLoop());
     BooleanSupplier areBuffersLow = () -> network.getAllocator() instanceof ByteBufAllocatorMetricProvider pool
         && pool.metric().usedDirectMemory() - cache.getMemoryBytes() > MAX_POOL_FRACTION * bufferBytes;
     context = new ProxyContext(config, client, createClient.get(), cache,

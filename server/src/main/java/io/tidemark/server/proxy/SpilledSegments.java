@@ -80,8 +80,8 @@ final class SpilledSegments {
   }
 
   /**
-   * Reads and verifies adjoining {@code entries}. {@code onRead} takes over their batches, or gets null once the entries
-   * have been dropped.
+   * Reads and verifies adjoining {@code entries}. {@code onRead} takes over their batches, or gets null once the
+   * entries have been dropped.
    */
   void readEntries(List<Entry> entries, ByteBufAllocator allocator, Consumer<@Nullable ByteBuf> onRead) {
     Entry first = entries.getFirst();

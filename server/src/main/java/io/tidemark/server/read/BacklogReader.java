@@ -21,13 +21,11 @@ final class BacklogReader {
   static final int MAX_READ_BYTES = 4 << 20;
 
   private final RecordSource source;
-  private final ReadContext context;
   private final DiskReads offsetReads;
   private final DiskReads positionReads;
 
   BacklogReader(RecordSource source, ReadContext context, IntSupplier getReaderCount) {
     this.source = source;
-    this.context = context;
     offsetReads = new DiskReads(RecordChunk.Key.OFFSET, context, source::readRecords, getReaderCount,
         (read, result) -> deliverChunks(read, result, false));
     positionReads = new DiskReads(RecordChunk.Key.POSITION, context,
