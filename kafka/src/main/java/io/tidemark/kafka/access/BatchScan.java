@@ -120,7 +120,7 @@ public final class BatchScan implements NativeChannel.Receiver {
         finishScan(Response.DONE);
       }
     } catch (CodecUnavailableException e) {
-      finishScan(e.toFailure());
+      finishScan(Failure.createCodecRefusal(e));
     } catch (MalformedDataException e) {
       finishScan(Failure.of(ErrorCode.CORRUPT_DATA,
           "cannot decode the batch at offset " + nextOffset + ": " + e.getMessage()));

@@ -3,6 +3,7 @@ package io.tidemark.protocol.message;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.model.MissingRange;
+import io.tidemark.protocol.record.CodecUnavailableException;
 import java.util.Optional;
 
 /**
@@ -57,6 +58,12 @@ public record Failure(ErrorCode code, String message, int leaderId, Optional<Mis
   /** Returns whether the command was not applied because an earlier attempt of it could no longer be recognized. */
   public boolean isExpiry() {
     return conclusive && code == ErrorCode.OUTCOME_UNKNOWN;
+  }
+
+  /** Returns a node's answer to the producer of a batch that it cannot decompress. */
+  public static Failure createCodecRefusal(CodecUnavailableException cause) {
+    return of(ErrorCode.INVALID_ARGUMENT,
+        "the node " + cause.getMessage() + ". Fix that and restart it, or send GZIP or uncompressed batches");
   }
 
   /** Returns the refusal of an {@code offset} above {@code restoredEndOffset} that names no history. */

@@ -188,7 +188,7 @@ final class TimestampLookup {
           }
         }
       } catch (CodecUnavailableException e) {
-        return e.toFailure();
+        return Failure.createCodecRefusal(e);
       } catch (MalformedDataException e) {
         return Failure.of(ErrorCode.CORRUPT_DATA,
             "cannot decode the batch at offset " + nextOffset + ": " + e.getMessage());

@@ -63,7 +63,7 @@ final class AppendHandlers {
         validateCatalogRecords(batch);
       }
     } catch (CodecUnavailableException e) {
-      responder.respond(e.toFailure());
+      responder.respond(Failure.createCodecRefusal(e));
       return;
     } catch (MalformedDataException e) {
       responder.respond(Failure.of(ErrorCode.MALFORMED_REQUEST, Objects.requireNonNull(e.getMessage())));

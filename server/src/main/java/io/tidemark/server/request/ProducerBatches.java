@@ -29,7 +29,7 @@ final class ProducerBatches {
     try {
       batch = ProducerBatch.parseBatch(bytes);
     } catch (CodecUnavailableException e) {
-      responder.respond(e.toFailure());
+      responder.respond(Failure.createCodecRefusal(e));
       return;
     } catch (MalformedDataException e) {
       ErrorCode code = e instanceof BatchTooLargeException ? ErrorCode.RECORD_TOO_LARGE : ErrorCode.MALFORMED_REQUEST;

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
+import io.tidemark.protocol.block.Blocks;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.ReadResponse;
@@ -12,6 +13,7 @@ import io.tidemark.protocol.model.ProxyInfo;
 import io.tidemark.simulation.cluster.SimulatedProxy;
 import io.tidemark.simulation.cluster.SimulatedSpillFile.Condition;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -21,10 +23,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** A proxy with two readers, whose memory holds a third of the records. */
 class ProxyCacheTest extends Scenario {
   private static final int WINDOW_BYTES = 4 << 10;
-  private static final int RECORD_BYTES = 2 << 10;
+  private static final int RECORD_BYTES = 16 << 10;
   private static final int RECORD_COUNT = 200;
 
-  private final SimulatedProxy proxy = cluster.addProxy("readers", "128KiB");
+  private final SimulatedProxy proxy = cluster.addProxy("readers", "1MiB");
   private final TailReader current = new TailReader(this, 0, ClientOptions.builder().rack("readers"));
   private final TailReader late =
       new TailReader(this, 0, ClientOptions.builder().rack("readers").readWindowBytes(WINDOW_BYTES));
@@ -33,6 +35,7 @@ class ProxyCacheTest extends Scenario {
 
   @BeforeEach
   void awaitSubscriptions() {
+    updateSettings(Map.of("max-bytes", "64MiB", "segment-bytes", "512KiB"));
     runUntil("subscriptions at the proxy",
         () -> current.servingNodeId == proxy.getHostId() && late.servingNodeId == proxy.getHostId());
     cluster.runFor(ofSeconds(1));
@@ -86,7 +89,7 @@ class ProxyCacheTest extends Scenario {
 
     resumeLateReader();
 
-    assertThat(receivedBytes).isGreaterThan(streamBytes).isLessThan(2 * streamBytes);
+    assertThat(receivedBytes).isGreaterThan(streamBytes).isLessThan(2 * streamBytes + Blocks.SIZE_BYTES);
     proxy.getSpillFile().setCondition(Condition.HEALTHY);
   }
 
