@@ -75,7 +75,7 @@ final class ChunkQueue implements SubscriptionListener {
   }
 
   @Override
-  public boolean allowsStripes() {
+  public boolean allowsBlocks() {
     return memory == null;
   }
 

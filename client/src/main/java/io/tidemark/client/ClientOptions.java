@@ -35,7 +35,6 @@ public final class ClientOptions {
   private final Compression compression;
   private final int readWindowBytes;
   private final boolean usesProxies;
-  private final boolean sharesReads;
   private final boolean waitsForQuota;
   private final @Nullable Network network;
   private final Credentials credentials;
@@ -56,7 +55,6 @@ public final class ClientOptions {
     compression = builder.compression;
     readWindowBytes = builder.readWindowBytes;
     usesProxies = builder.usesProxies;
-    sharesReads = builder.sharesReads;
     waitsForQuota = builder.waitsForQuota;
     network = builder.network;
     credentials = new Credentials(Optional.ofNullable(builder.tls), builder.token, Optional.empty());
@@ -137,11 +135,6 @@ public final class ClientOptions {
     return usesProxies;
   }
 
-  /** See {@link Builder#shareReads}. */
-  public boolean sharesReads() {
-    return sharesReads;
-  }
-
   /** See {@link Builder#network}. */
   public Optional<Network> getNetwork() {
     return Optional.ofNullable(network);
@@ -168,7 +161,6 @@ public final class ClientOptions {
     private Compression compression = Compression.NONE;
     private int readWindowBytes = 8 << 20;
     private boolean usesProxies = true;
-    private boolean sharesReads = true;
     private @Nullable Network network;
     private @Nullable TlsContext tls;
     private String token = "";
@@ -194,11 +186,12 @@ public final class ClientOptions {
     }
 
     /**
-     * Sets whether readers that the network delays may share one copy of a log with other readers of this process.
-     * Default: true.
+     * Has no effect.
+     *
+     * @deprecated a read proxy gives all readers of a host one copy of a log
      */
+    @Deprecated
     public Builder shareReads(boolean value) {
-      sharesReads = value;
       return this;
     }
 

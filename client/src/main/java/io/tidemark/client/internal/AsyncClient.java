@@ -47,20 +47,13 @@ public final class AsyncClient implements AutoCloseable {
   /** Creates a client that connects on first use. It draws from {@code random} only here and on {@code loop}. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
       RandomGenerator random) {
-    this(network, loop, bootstrap, options, random, new SharedReads());
-  }
-
-  /** Creates a client whose subscriptions share records with those of the other users of {@code sharedReads}. */
-  public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
-      RandomGenerator random, SharedReads sharedReads) {
-    context = new ClientContext(network, loop, bootstrap, options, random, NodeInfo::address,
-        new ClusterPin(options.getClusterId()), sharedReads);
+    this(network, loop, bootstrap, options, random, NodeInfo::address, new ClusterPin(options.getClusterId()));
   }
 
   /** Creates the client of a node, which may reach a replica at another address than the advertised one. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
       RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster) {
-    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress, cluster, new SharedReads());
+    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress, cluster);
   }
 
   public EventLoop getEventLoop() {
@@ -253,7 +246,7 @@ public final class AsyncClient implements AutoCloseable {
   /** Starts a subscription, which moves between the replicas until it ends or is closed. */
   public AsyncSubscription subscribe(Response.LogLocation location, SubscriptionSpec spec,
       SubscriptionListener listener) {
-    AsyncSubscription subscription = new AsyncSubscription(context, location, spec, listener);
+    AsyncSubscription subscription = new AsyncSubscription(this, context, location, spec, listener);
     subscription.submit();
     return subscription;
   }

@@ -12,21 +12,17 @@ import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.NodeInfo;
-import io.tidemark.protocol.stripe.PeerShare;
-import io.tidemark.protocol.stripe.Slots;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Reads consecutive records from one replica, and resumes on another at the exact offset. While one connection is too
- * slow, a {@link StripedReader} supplies them, or another subscription of the process ({@link SubscriptionSharing}).
+ * slow, a {@link BlockReader} supplies them from several.
  */
 public final class AsyncSubscription {
   private static final Logger LOGGER = LoggerFactory.getLogger(AsyncSubscription.class);
@@ -34,6 +30,7 @@ public final class AsyncSubscription {
   private static final long MAX_SILENCE_LIMIT_NANOS = TimeUnit.SECONDS.toNanos(24);
   private static final long LOCAL_IDLE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  private final AsyncClient client;
   private final ClientContext context;
   private final Response.LogLocation location;
   private final SubscriptionSpec spec;
@@ -45,9 +42,8 @@ public final class AsyncSubscription {
   private final Timer retryTimer;
   private final SubscriptionTimeout timeout;
   private final Timer idleTimer;
-  private final StripePolicy stripePolicy;
+  private final ThroughputPolicy policy;
   private final Callbacks callbacks = new Callbacks();
-  private final SubscriptionSharing sharing;
   private final DeliveryMonitor monitor;
   private final Operation operation = new Operation() {
     @Override
@@ -62,13 +58,12 @@ public final class AsyncSubscription {
     }
   };
   private @Nullable LogRoute route;
-  /** Absent while {@link #stripes} is present. */
+  /** Absent while {@link #blocks} is present. */
   private @Nullable Exchange exchange;
-  private @Nullable StripedReader stripes;
-  private Map<Address, PeerShare> peerShares = Map.of();
-  /** The source of {@link #exchange}, if it accepts stripes and {@link #nextOffset} is the start of a batch. */
-  private @Nullable Address stripeSource;
-  private boolean sourceAcceptsStripes;
+  private @Nullable BlockReader blocks;
+  /** Whether blocks could replace the source of {@link #exchange}. */
+  private boolean canFetchBlocks;
+  private boolean prefersBlocks;
   private boolean opened;
   private boolean ended;
   private long firstOffset;
@@ -83,8 +78,9 @@ public final class AsyncSubscription {
   /** Whether a local reader asks for a barrier nevertheless, so that a replica without a leader sends it elsewhere. */
   private boolean requestsBarrier;
 
-  AsyncSubscription(ClientContext context, Response.LogLocation location, SubscriptionSpec spec,
+  AsyncSubscription(AsyncClient client, ClientContext context, Response.LogLocation location, SubscriptionSpec spec,
       SubscriptionListener listener) {
+    this.client = client;
     this.context = context;
     this.location = location;
     this.spec = spec;
@@ -97,10 +93,9 @@ public final class AsyncSubscription {
     sourceChoice = new SourceChoice(context, spec, this::resubscribe);
     retryTimer = new Timer(context.loop, this::sendSubscribe);
     timeout = new SubscriptionTimeout(context, spec, LogRoute.describeLog(location), this::fail);
-    sharing = new SubscriptionSharing(context, location.logId(), window, callbacks);
     monitor = new DeliveryMonitor(context, location.logId(), callbacks);
     idleTimer = new Timer(context.loop, this::findCurrentReplica);
-    stripePolicy = new StripePolicy(context.options.getReadWindowBytes(), context.loop.getNanoTime());
+    policy = new ThroughputPolicy(context.loop.getNanoTime());
   }
 
   /** Reports that delivered bytes were used, which lets the replica send more. Callable from any thread. */
@@ -118,14 +113,9 @@ public final class AsyncSubscription {
     quietNanos = quietTime.toNanos();
   }
 
-  /** Takes the slots of {@code shares} from those peers instead of replicas. Call it on the client's event loop. */
-  public void setPeerShares(Map<Address, PeerShare> shares) {
-    peerShares = shares;
-    if (stripes != null) {
-      stripes.setPeerShares(shares);
-    } else {
-      startStripesIfNeeded();
-    }
+  /** Makes the subscription fetch blocks on any link, as simulations need. Call it on the client's event loop. */
+  public void preferBlocks() {
+    prefersBlocks = true;
   }
 
   /** Returns the log's version when the subscription opened. Callable from any thread. */
@@ -182,17 +172,15 @@ public final class AsyncSubscription {
       return;
     }
     awaitingBacklog = false;
-    sharing.startAttempt(address, spec.follow() && !spec.local() && sourceChoice.allowsStripes());
     var request = new LogRequest.Subscribe(location.logId(), nextOffset, spec.local() && !requestsBarrier,
-        spec.consumerName(), sharing.isBorrowing() ? 0 : window.resetCredit(), leaderEpochId, spec.filter());
+        spec.consumerName(), window.resetCredit(), leaderEpochId, spec.filter());
     ResponseHandler handler = (response, payload) -> handleResponse(address, response, payload);
     handler = handler.withThrottleAction(() -> {
       timeout.cancel();
       monitor.recordThrottle();
       restartIdleTimer();
     });
-    exchange = (sharing.isBorrowing() ? context.connections.sendWithoutCredit(address, request, handler)
-        : context.connections.send(address, spec.nodeId(), request, List.of(), handler))
+    exchange = context.connections.send(address, spec.nodeId(), request, List.of(), handler)
         .setSilenceLimit(silenceLimitNanos).setTimeout(Math.max(ATTEMPT_TIMEOUT_NANOS, silenceLimitNanos));
   }
 
@@ -210,40 +198,33 @@ public final class AsyncSubscription {
   }
 
   private void handleResponse(Address address, Response response, ByteBuf payload) {
-    if (stripes != null) {
-      stripes.handleResponse(address, response, payload);
-    } else if (getRoute().isUnprovenDenial(address, response) && spec.nodeId() == 0) {
+    if (getRoute().isUnprovenDenial(address, response) && spec.nodeId() == 0) {
       handleFailure(address, Failure.of(ErrorCode.REPLICA_UNAVAILABLE, Failures.toFailure(response).message()));
     } else if (response instanceof ReadResponse.Records records && opened) {
-      stripePolicy.recordMessage(payload.readableBytes(), records.isCongested() && window.isListenerCurrent(),
+      policy.recordMessage(payload.readableBytes(), records.isCongested() && window.isListenerCurrent(),
           context.loop.getNanoTime());
-      stripeSource = sourceAcceptsStripes ? address : null;
       handleRecords(address, payload, records);
-      startStripesIfNeeded();
+      startBlocksIfNeeded();
       if (exchange != null && spec.nodeId() == 0
           && leaderAvoidance.shouldMove(records.fromLeader(), context.loop.getNanoTime())) {
         moveFromLeader(address);
       }
     } else if (response instanceof ReadResponse.Subscribed subscribed) {
       handleSubscribed(subscribed);
-      stripeSource = sourceAcceptsStripes && nextOffset == subscribed.endOffset() ? address : null;
-      startStripesIfNeeded();
     } else {
       handleFailure(address, Failures.toFailure(response));
     }
   }
 
-  private void startStripesIfNeeded() {
-    if (exchange != null && stripeSource != null && sourceChoice.allowsStripes() && listener.allowsStripes()
-        && spec.filter().matchesAll() && !sharing.isBorrowing()
-        && (!peerShares.isEmpty() || stripePolicy.shouldStartStripes(context.loop.getNanoTime()))
-        && !sharing.startSharing()) {
-      LOGGER.debug("Reading {} in stripes from offset {}", LogRoute.describeLog(location), nextOffset);
-      stripes = new StripedReader(context, callbacks, listener, stripePolicy,
-          new StripeStream(stripeSource, true, exchange, nextOffset, window.getCreditBytes()), leaderEpochId,
-          peerShares.isEmpty() ? stripePolicy.chooseBlockBits() : Slots.NO_BLOCKS);
-      exchange = null;
-      stripes.setPeerShares(peerShares);
+  private void startBlocksIfNeeded() {
+    if (exchange != null && canFetchBlocks && (prefersBlocks || policy.shouldStartBlocks(context.loop.getNanoTime()))) {
+      LOGGER.debug("Reading {} in blocks from offset {}", LogRoute.describeLog(location), nextOffset);
+      cancelExchange();
+      // Otherwise the blocks from that replica would wait behind a window of discarded records.
+      context.connections.closeAbandonedConnections();
+      blocks = new BlockReader(client, context, location,
+          new LogRequest.Subscribe(location.logId(), nextOffset, false, spec.consumerName(), 0, leaderEpochId), window,
+          policy, callbacks);
     }
   }
 
@@ -302,8 +283,8 @@ public final class AsyncSubscription {
       }
       listener.onOpened(nextOffset, subscribed.endOffset());
     }
-    sharing.setSourceOpen(true);
-    sourceAcceptsStripes = subscribed.acceptsStripes();
+    canFetchBlocks = subscribed.endPosition().isPresent() && spec.nodeId() == 0 && spec.proxy().isEmpty()
+        && !spec.local() && spec.filter().matchesAll() && listener.allowsBlocks();
     awaitingBacklog = nextOffset < subscribed.endOffset();
     if (!awaitingBacklog) {
       rotation.resetBackoff();
@@ -338,10 +319,7 @@ public final class AsyncSubscription {
     timeout.cancel();
     rotation.resetBackoff();
     long fromOffset = nextOffset;
-    sharing.recordDelivery(new SharedReads.Delivery(payload, fromOffset, endOffset, leaderEpochId,
-        records.leaderEpochId(), records.visibleOffset()));
     window.recordDelivery(payload.readableBytes());
-    stripePolicy.recordDelivery(payload.readableBytes(), endOffset - fromOffset, records.visibleOffset() - endOffset);
     nextOffset = Math.min(endOffset, stopOffset);
     leaderEpochId = records.leaderEpochId();
     lastVisibleOffset = records.visibleOffset();
@@ -353,7 +331,6 @@ public final class AsyncSubscription {
     restartIdleTimer();
     listener.onHistory(leaderEpochId);
     listener.onRecords(payload, fromOffset, nextOffset, records.visibleOffset());
-    sharing.searchLender();
     completeIfAtStop();
   }
 
@@ -394,9 +371,9 @@ public final class AsyncSubscription {
 
   private void grantCredit() {
     window.releaseReturnedBytes();
-    if (stripes != null) {
-      stripes.resumeDelivery();
-    } else if (exchange != null && exchange.isSent() && !sharing.isBorrowing()) {
+    if (blocks != null) {
+      blocks.updateLimit();
+    } else if (exchange != null && exchange.isSent()) {
       int grantedBytes = window.refillCredit();
       if (grantedBytes > 0) {
         exchange.sendControl(new StreamControl.AddCredit(grantedBytes));
@@ -426,7 +403,6 @@ public final class AsyncSubscription {
     timeout.cancel();
     idleTimer.cancel();
     monitor.close();
-    sharing.close();
     context.removeOperation(operation);
   }
 
@@ -435,17 +411,14 @@ public final class AsyncSubscription {
       exchange.cancel();
       exchange = null;
     }
-    if (stripes != null) {
-      stripes.close();
-      stripes = null;
-      listener.onStripesDiscarded();
+    if (blocks != null) {
+      blocks.close();
+      blocks = null;
     }
-    stripeSource = null;
-    sharing.setSourceOpen(false);
-    stripePolicy.restartInterval(context.loop.getNanoTime());
+    policy.restartInterval(context.loop.getNanoTime());
   }
 
-  private final class Callbacks implements StripedReader.Owner, SubscriptionSharing.Owner, DeliveryMonitor.Owner {
+  private final class Callbacks implements BlockReader.Owner, DeliveryMonitor.Owner {
     @Override
     public long getNextOffset() {
       return nextOffset;
@@ -453,7 +426,7 @@ public final class AsyncSubscription {
 
     @Override
     public boolean expectsRecords() {
-      return (exchange != null || stripes != null) && window.isListenerCurrent();
+      return (exchange != null || blocks != null) && window.isListenerCurrent();
     }
 
     @Override
@@ -468,28 +441,11 @@ public final class AsyncSubscription {
 
     @Override
     public List<Address> rankReplicas() {
-      return Stream.concat(sourceChoice.listOtherProxies().stream(), getRoute().rankReplicas().stream()).toList();
+      return getRoute().rankReplicas();
     }
 
     @Override
-    public LogRequest.Subscribe createRequest() {
-      return new LogRequest.Subscribe(location.logId(), nextOffset, spec.local(), spec.consumerName(), 0,
-          leaderEpochId);
-    }
-
-    @Override
-    public boolean hasCapacity() {
-      return window.hasCapacity();
-    }
-
-    @Override
-    public void deliverRun(ReassemblyBuffer.Run run, long visibleOffset) {
-      deliverRecords(run.batches(), run.endOffset(),
-          new ReadResponse.Records(visibleOffset, false, run.leaderEpochId()));
-    }
-
-    @Override
-    public void stopStripes(String reason) {
+    public void stopBlocks(String reason) {
       LOGGER.debug("Reading {} on one connection from offset {}: {}", LogRoute.describeLog(location), nextOffset,
           reason);
       rotation.restart();

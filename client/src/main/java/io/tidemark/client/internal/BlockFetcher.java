@@ -81,6 +81,7 @@ public final class BlockFetcher {
   private @Nullable BlockScheduler scheduler;
   private @Nullable PeerRanking ranking;
   private List<Address> rankedReplicas = List.of();
+  private String consumerName = "";
   private long nextRankingNanos;
   private long nextReviewNanos;
   private long position = FetchBlocks.AT_OFFSET;
@@ -111,6 +112,11 @@ public final class BlockFetcher {
     loop = client.getEventLoop();
     tickTimer = new Timer(loop, this::update);
     nextRankingNanos = loop.getNanoTime();
+  }
+
+  /** Makes the replicas refuse blocks once that consumer is evicted. Call it before {@link #start}. */
+  void setConsumerName(String name) {
+    consumerName = name;
   }
 
   /** {@code startPosition} is that of the start offset, or {@link FetchBlocks#AT_OFFSET} if a record follows that. */
@@ -431,7 +437,7 @@ public final class BlockFetcher {
       this.address = address;
       this.isReplica = isReplica;
       stream = client.openBlockStream(address, isReplica
-          ? new LogRequest.Subscribe(location.logId(), offset, false, "", 0, leaderEpochId)
+          ? new LogRequest.Subscribe(location.logId(), offset, false, consumerName, 0, leaderEpochId)
           : new ProxyRequest.SubscribePeer(location.logId()), this);
     }
 

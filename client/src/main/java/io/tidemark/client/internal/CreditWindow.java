@@ -23,12 +23,9 @@ final class CreditWindow {
     return (int) creditBytes;
   }
 
-  long getCreditBytes() {
-    return creditBytes;
-  }
-
-  boolean hasCapacity() {
-    return heldBytes < windowBytes;
+  /** Returns what the listener leaves of {@code windowCount} windows. */
+  long computeFreeBytes(int windowCount) {
+    return Math.max(0, (long) windowCount * windowBytes - heldBytes);
   }
 
   /** Returns whether the listener has used most of what it was given. */

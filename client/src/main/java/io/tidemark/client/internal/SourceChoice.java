@@ -3,7 +3,6 @@ package io.tidemark.client.internal;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Address;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -55,17 +54,6 @@ final class SourceChoice {
   @Nullable
   Address getProxy() {
     return currentProxy;
-  }
-
-  /** Returns false if the caller has named the source, or if no link separates the reader from it. */
-  boolean allowsStripes() {
-    return spec.nodeId() == 0 && spec.proxy().isEmpty()
-        && (currentProxy == null || !context.proxies.isOnSameHost(currentProxy));
-  }
-
-  /** Returns the proxies from which a reader of {@link #getProxy} takes stripes in preference to replicas. */
-  List<Address> listOtherProxies() {
-    return currentProxy == null ? List.of() : context.proxies.listCandidates();
   }
 
   /** Records a failed attempt, and returns whether the subscription should ignore it and make another at once. */

@@ -40,22 +40,10 @@ public interface SubscriptionListener {
     return false;
   }
 
-  /** Returns whether the subscription may be striped, which buffers records before {@link #admitRecords}. */
-  default boolean allowsStripes() {
+  /** Returns whether the subscription may fetch blocks, which it buffers without {@link #admitRecords}. */
+  default boolean allowsBlocks() {
     return true;
   }
-
-  /**
-   * Reports a stripe without blocks on arrival, before {@link #onRecords} delivers its records in order.
-   *
-   * @param batches has every batch of {@code slotMask} in [{@code fromOffset}, {@code scannedOffset}), and may have
-   *        others; valid only during the call, unless the listener retains it
-   */
-  default void onStripe(ByteBuf batches, long slotMask, long fromOffset, long scannedOffset, long leaderEpochId,
-      boolean isFromReplica) {}
-
-  /** Reports that later records need not be of the same history as the stripes that were not delivered. */
-  default void onStripesDiscarded() {}
 
   /** Reports why a source has failed, before the next one is tried. The listener may close the subscription. */
   default void onSourceFailure(Failure failure) {}

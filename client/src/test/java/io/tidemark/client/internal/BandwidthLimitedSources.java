@@ -5,21 +5,24 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.tidemark.client.internal.ScriptedCluster.Request;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.block.BlockPart;
+import io.tidemark.protocol.block.Blocks;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.StreamControl;
+import io.tidemark.protocol.message.StreamControl.FetchBlocks;
 import io.tidemark.protocol.record.RecordBatchBuilder;
 import io.tidemark.protocol.record.RecordBatches;
-import io.tidemark.protocol.stripe.SlotOffsets;
-import io.tidemark.protocol.stripe.Slots;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongBinaryOperator;
 
-/** Answers the subscriptions of a {@link ScriptedCluster} over links of limited bandwidth. A batch has one record. */
+/** Answers the subscriptions of a {@link ScriptedCluster} over links of limited bandwidth. An entry has one record. */
 final class BandwidthLimitedSources {
   private static final int MAX_MESSAGE_BYTES = 64 << 10;
 
@@ -29,57 +32,80 @@ final class BandwidthLimitedSources {
   final List<Stream> streams = new ArrayList<>();
   /** Maps a node id and an offset to the leader epoch id of that record. */
   LongBinaryOperator leaderEpochIds = (nodeId, offset) -> 1;
-  boolean acceptsStripes = true;
+  boolean servesBlocks = true;
   long endOffset;
-  int assignmentCount;
+  int fetchCount;
 
   private final ScriptedCluster cluster;
   private final byte[] batch;
 
-  private record Frame(ReadResponse.Records header, byte[] payload) {}
+  private record Frame(ReadResponse header, byte[] payload) {}
 
   final class Stream {
     final Request request;
-    long slotMask = Slots.ALL;
-    private final SlotOffsets offsets;
     private final Deque<Frame> frames = new ArrayDeque<>();
-    private int blockBits;
-    private boolean isStriped;
+    /** What remains of each open request. */
+    private final Map<Long, FetchBlocks> fetches = new LinkedHashMap<>();
+    private long nextOffset;
+    private boolean fetchesBlocks;
     private boolean hasExhaustedCredit;
     private long creditBytes;
     private long transmittedBytes;
 
     Stream(Request request, LogRequest.Subscribe subscribe) {
       this.request = request;
-      offsets = new SlotOffsets(subscribe.fromOffset());
+      nextOffset = subscribe.fromOffset();
       creditBytes = subscribe.creditBytes();
     }
 
-    private void queueFrame() {
-      long offset = offsets.findMinOffset(slotMask);
-      long leaderEpochId = leaderEpochIds.applyAsLong(request.getNodeId(), offset);
-      long baseOffsetSum = 0;
+    private long getEpochId(long offset) {
+      return leaderEpochIds.applyAsLong(request.getNodeId(), offset);
+    }
+
+    /** Returns batches of one leadership from {@code fromOffset} on, and spends their credit. */
+    private ByteBuf takeBatches(long fromOffset, long toOffset) {
       ByteBuf payload = Unpooled.buffer();
-      for (; offset < endOffset && payload.readableBytes() < Math.min(creditBytes, MAX_MESSAGE_BYTES)
-          && leaderEpochIds.applyAsLong(request.getNodeId(), offset) == leaderEpochId; offset++) {
-        int slot = Slots.computeSlot(offset, blockBits);
-        if (Slots.containsSlot(slotMask, slot) && offset >= offsets.getOffset(slot)) {
-          RecordBatches.setBaseOffset(payload.writeBytes(batch), payload.writerIndex() - batch.length, offset);
-          baseOffsetSum += offset;
-        }
+      for (long offset = fromOffset; offset < toOffset && getEpochId(offset) == getEpochId(fromOffset)
+          && payload.readableBytes() < Math.min(creditBytes, MAX_MESSAGE_BYTES); offset++) {
+        RecordBatches.setBaseOffset(payload.writeBytes(batch), payload.writerIndex() - batch.length, offset);
       }
-      offsets.advanceOffsets(slotMask, offset);
       creditBytes -= payload.readableBytes();
-      frames.add(new Frame(new ReadResponse.Records(endOffset, false, leaderEpochId,
-          hasExhaustedCredit || !frames.isEmpty(), isStriped ? offset : 0, isStriped ? slotMask : 0, baseOffsetSum),
+      return payload;
+    }
+
+    private void queueRecords() {
+      ByteBuf payload = takeBatches(nextOffset, endOffset);
+      frames.add(new Frame(
+          new ReadResponse.Records(endOffset, false, getEpochId(nextOffset), hasExhaustedCredit || !frames.isEmpty()),
           ByteBufUtil.getBytes(payload)));
+      nextOffset += payload.readableBytes() / batch.length;
       hasExhaustedCredit = creditBytes <= 0;
     }
 
-    private void transmitFrames() {
-      while (creditBytes > 0 && offsets.findMinOffset(slotMask) < endOffset) {
-        queueFrame();
+    private void queueParts(FetchBlocks fetch) {
+      boolean isAtOffset = fetch.fromPosition() == FetchBlocks.AT_OFFSET;
+      long position = isAtOffset ? fetch.fromOffset() * batch.length : fetch.fromPosition();
+      long endPosition = isAtOffset ? Blocks.findEndPosition(position) : fetch.endPosition();
+      while (creditBytes > 0 && position < Math.min(endPosition, endOffset * batch.length)) {
+        long firstOffset = (position + batch.length - 1) / batch.length;
+        ByteBuf payload =
+            takeBatches(firstOffset, Math.min(endOffset, (endPosition + batch.length - 1) / batch.length));
+        long partEndOffset = firstOffset + payload.readableBytes() / batch.length;
+        var part = new BlockPart(position, Math.min(endPosition, partEndOffset * batch.length), firstOffset,
+            partEndOffset, getEpochId(firstOffset - 1), getEpochId(partEndOffset - 1), false, 0);
+        frames.add(new Frame(new ReadResponse.BlockData(fetch.fetchId(), part.withChecksum(List.of(payload)), endOffset,
+            endOffset * batch.length), ByteBufUtil.getBytes(payload)));
+        position = part.endPosition();
       }
+      fetches.put(fetch.fetchId(), new FetchBlocks(fetch.fetchId(), position, endPosition, fetch.fromOffset()));
+      fetches.values().removeIf(open -> open.fromPosition() == open.endPosition());
+    }
+
+    private void transmitFrames() {
+      while (!fetchesBlocks && creditBytes > 0 && nextOffset < endOffset) {
+        queueRecords();
+      }
+      List.copyOf(fetches.values()).forEach(this::queueParts);
       transmittedBytes += bytesPerMilli[request.getNodeId()];
       while (!frames.isEmpty() && frames.element().payload().length < transmittedBytes) {
         Frame frame = frames.remove();
@@ -116,7 +142,7 @@ final class BandwidthLimitedSources {
       } else {
         streams.add(new Stream(request, subscribe));
         request.answer(new ReadResponse.Subscribed(subscribe.fromOffset(), endOffset, leaderEpochId,
-            Optional.empty(), acceptsStripes, 0));
+            Optional.empty(), Optional.of(endOffset * batch.length).filter(position -> servesBlocks)));
       }
     }
     streams.stream()
@@ -128,12 +154,12 @@ final class BandwidthLimitedSources {
   private void applyControl(Stream stream, Request request) {
     if (request.message() instanceof StreamControl.AddCredit credit) {
       stream.creditBytes += credit.creditBytes();
-    } else if (request.message() instanceof StreamControl.AssignSlots slots) {
-      assignmentCount++;
-      stream.offsets.setOffsets(slots.slotMask() & ~stream.slotMask, slots.fromOffset());
-      stream.slotMask = slots.slotMask();
-      stream.blockBits = slots.blockBits();
-      stream.isStriped = true;
+    } else if (request.message() instanceof FetchBlocks fetch) {
+      fetchCount++;
+      stream.fetchesBlocks = true;
+      stream.fetches.put(fetch.fetchId(), fetch);
+    } else if (request.message() instanceof StreamControl.CancelFetch cancel) {
+      stream.fetches.remove(cancel.fetchId());
     } else if (request.message() instanceof StreamControl.Unsubscribe) {
       streams.remove(stream);
     }

@@ -85,11 +85,11 @@ final class ScriptedCluster implements Network {
   }
 
   AsyncClient connectClient(ClientOptions options) {
-    return connectClient(options, NODES.stream().map(NodeInfo::address).toList(), new SharedReads());
+    return connectClient(options, NODES.stream().map(NodeInfo::address).toList());
   }
 
-  AsyncClient connectClient(ClientOptions options, List<Address> bootstrap, SharedReads sharedReads) {
-    clients.add(new AsyncClient(this, loop, bootstrap, options, new SplittableRandom(clients.size()), sharedReads));
+  AsyncClient connectClient(ClientOptions options, List<Address> bootstrap) {
+    clients.add(new AsyncClient(this, loop, bootstrap, options, new SplittableRandom(clients.size())));
     return clients.get(clients.size() - 1);
   }
 

@@ -24,23 +24,23 @@ public sealed interface ReadResponse extends Response {
    * @param endOffset the replica's visible offset, after the barrier unless the subscription is local
    * @param leaderEpochId identifies the leadership that wrote the record before {@code startOffset}; 0 if it is unknown
    * @param version that of the log at {@code endOffset}; absent from a node before 0.3.0
-   * @param acceptsStripes whether the source applies {@link StreamControl.AssignSlots}
-   * @param minStripeOffset the source refuses stripes below this offset, as a proxy does beyond its cache
+   * @param retiredFlag false; release 0.4.0 offers another way to divide a subscription by it
+   * @param retiredOffset 0
    * @param endPosition the position at {@code endOffset}, if the source serves {@link StreamControl.FetchBlocks}
    */
   @WireTag(107)
   record Subscribed(long startOffset, long endOffset, long leaderEpochId,
-      Optional<LogVersion> version, boolean acceptsStripes, long minStripeOffset,
+      Optional<LogVersion> version, boolean retiredFlag, long retiredOffset,
       Optional<Long> endPosition) implements ReadResponse {
-    /** Creates the answer of a source that serves no blocks. */
+    /** Creates the answer of this release. */
     public Subscribed(long startOffset, long endOffset, long leaderEpochId, Optional<LogVersion> version,
-        boolean acceptsStripes, long minStripeOffset) {
-      this(startOffset, endOffset, leaderEpochId, version, acceptsStripes, minStripeOffset, Optional.empty());
+        Optional<Long> endPosition) {
+      this(startOffset, endOffset, leaderEpochId, version, false, 0, endPosition);
     }
 
-    /** Creates the answer of a source that sends only the whole stream. */
+    /** Creates the answer of a source that serves no blocks. */
     public Subscribed(long startOffset, long endOffset, long leaderEpochId, Optional<LogVersion> version) {
-      this(startOffset, endOffset, leaderEpochId, version, false, 0);
+      this(startOffset, endOffset, leaderEpochId, version, Optional.empty());
     }
 
     /** Names no version. */
@@ -56,21 +56,17 @@ public sealed interface ReadResponse extends Response {
 
   /**
    * The payload is one or more whole record batches that continue the subscription. The first batch of a subscription
-   * may begin before its start offset.
+   * may begin before its start offset. Release 0.4.0 appends 24 bytes to these fields, which must stay unused.
    *
-   * @param leaderEpochId identifies the leadership that wrote the last scanned record; 0 if it is unknown
+   * @param leaderEpochId identifies the leadership that wrote the last record; 0 if it is unknown
    * @param isCongested whether the message waited for credit, or behind earlier ones that the socket had not accepted
-   * @param scannedOffset 0 unless the payload omits batches: then the offset below which all selected ones were sent,
-   *        and the payload may be empty
-   * @param slotMask 0, or the slots of a striped subscription that this message advances to {@code scannedOffset}
-   * @param baseOffsetSum in a stripe, the sum of the batches' base offsets, which their checksums do not cover
    */
   @WireTag(108)
-  record Records(long visibleOffset, boolean fromLeader, long leaderEpochId, boolean isCongested, long scannedOffset,
-      long slotMask, long baseOffsetSum) implements ReadResponse {
+  record Records(long visibleOffset, boolean fromLeader, long leaderEpochId,
+      boolean isCongested) implements ReadResponse {
     /** Creates the header of consecutive batches. */
     public Records(long visibleOffset, boolean fromLeader, long leaderEpochId) {
-      this(visibleOffset, fromLeader, leaderEpochId, false, 0, 0, 0);
+      this(visibleOffset, fromLeader, leaderEpochId, false);
     }
 
     /** Creates a header without a history. */
@@ -80,7 +76,7 @@ public sealed interface ReadResponse extends Response {
 
     /** Returns this header with {@code isCongested} cleared. */
     public Records withoutCongestion() {
-      return new Records(visibleOffset, fromLeader, leaderEpochId, false, scannedOffset, slotMask, baseOffsetSum);
+      return new Records(visibleOffset, fromLeader, leaderEpochId, false);
     }
   }
 

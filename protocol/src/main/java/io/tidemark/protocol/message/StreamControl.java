@@ -44,14 +44,4 @@ public sealed interface StreamControl extends Message {
   /** Ends a {@link FetchBlocks} without an answer. Parts that were already sent still arrive. */
   @WireTag(8)
   record CancelFetch(long fetchId) implements StreamControl {}
-
-  /**
-   * Restricts the subscription to the batches of some {@linkplain io.tidemark.protocol.stripe.Slots slots}; it starts
-   * with all of them. Only for a source that {@linkplain ReadResponse.Subscribed#acceptsStripes accepts stripes}.
-   *
-   * @param fromOffset where the slots start that the previous mask lacked; the others continue
-   * @param blockBits selects the slot of a batch; the same in every message of a subscription
-   */
-  @WireTag(183)
-  record AssignSlots(long slotMask, long fromOffset, int blockBits) implements StreamControl {}
 }

@@ -68,9 +68,7 @@ final class MeteredSubscription implements Connection, ForwardingPolicy, ReadMet
     usage.addSubscription(this);
     servedRound = usage.readRounds.findRunningRound();
     offeredBytes = Math.min(request.creditBytes(), Limits.MAX_CREDIT_BYTES);
-    // Without any credit, a local subscription from the end would be taken for that of a proxy's peer.
-    int minBytes = request.local() && request.fromOffset() == LogRequest.FROM_END ? 1 : 0;
-    grantedBytes = defersCredit ? Math.min(offeredBytes, minBytes) : offeredBytes;
+    grantedBytes = defersCredit ? 0 : offeredBytes;
     withholdsCredit = grantedBytes < offeredBytes;
     target.onMessage(this, requestId, new LogRequest.Subscribe(request.logId(), request.fromOffset(), request.local(),
         request.consumerName(), (int) grantedBytes, request.leaderEpochId(), request.checksOffset(), request.filter()),

@@ -108,9 +108,7 @@ final class BacklogReader {
   private void readFromOffset(PendingRead read) {
     Subscription subscription = read.subscription();
     long offset = read.offset();
-    if (subscription.isStriped() && offset < source.getMinStripeOffset()) {
-      subscription.fail(source.createUnavailableFailure());
-    } else if (!source.prepareRead(offset, canRetry -> retryRead(read, canRetry))) {
+    if (!source.prepareRead(offset, canRetry -> retryRead(read, canRetry))) {
       subscription.getEventLoop().execute(subscription::onReadDeferred);
     } else if (source.isCached(offset)) {
       boolean hasSingleCopy = source.hasSingleCopy(offset);

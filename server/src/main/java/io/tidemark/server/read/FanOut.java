@@ -46,16 +46,13 @@ public final class FanOut {
   private final Map<EventLoop, SubscriberGroup> groups = new LinkedHashMap<>();
   private final BacklogReader backlog;
   private final DecompressedBatches decompressedBatches = new DecompressedBatches();
-  private final ForwardedStripes forwardedStripes = new ForwardedStripes();
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
   private List<RecordChunk> unpublished = new ArrayList<>();
   private long unpublishedBytes;
-  private int subscriptionCount;
   /** The subscriptions that opened with credit. The others fetch blocks, and take nothing from a push but its end. */
   private int pushedCount;
   private int remainingLingerCheckCount;
   private long publishedOffset;
-  private long stripeExpiryOffset;
   private long nextPublishNanos;
   private boolean publishScheduled;
 
@@ -88,11 +85,11 @@ public final class FanOut {
 
   /** Returns whether there are subscriptions, or were recently, as with a reader that polls. */
   public boolean hasReaders() {
-    return subscriptionCount > 0 || remainingLingerCheckCount > 0;
+    return !subscriptions.isEmpty() || remainingLingerCheckCount > 0;
   }
 
   public int getSubscriptionCount() {
-    return subscriptionCount;
+    return subscriptions.size();
   }
 
   /** Returns the open subscriptions. */
@@ -115,29 +112,6 @@ public final class FanOut {
   public void addRecords(RecordChunk chunk, int retainedBytes) {
     unpublished.add(chunk);
     unpublishedBytes += retainedBytes;
-  }
-
-  /**
-   * Sends committed batches of some slots to the striped subscriptions at once, although they are not yet visible.
-   * Takes over one reference to {@code chunk}.
-   */
-  public void forwardStripe(RecordChunk chunk) {
-    forwardedStripes.addChunk(chunk);
-    groups.values().forEach(group -> group.forwardStripe(chunk));
-  }
-
-  /** Lets the forwarded stripes below {@code offset} be released once they are visible. */
-  public void expireStripes(long offset) {
-    stripeExpiryOffset = Math.max(stripeExpiryOffset, offset);
-  }
-
-  /** Ends the striped subscriptions if they may have been sent records that the source will not make visible. */
-  public void discardStripes() {
-    if (forwardedStripes.getChunks().stream().anyMatch(chunk -> chunk.endOffset() > source.getVisibleOffset())) {
-      forwardedStripes.releaseBelow(Long.MAX_VALUE);
-      Failure failure = source.createUnavailableFailure();
-      groups.values().forEach(group -> group.discardStripes(failure));
-    }
   }
 
   /** Hands over the records that became visible since the last call. */
@@ -165,12 +139,10 @@ public final class FanOut {
     List<RecordChunk> chunks =
         pushedCount < MIN_JOINING_READER_COUNT ? unpublished : ChunkJoiner.joinChunks(unpublished);
     unpublished = new ArrayList<>();
-    long retainedStripeOffset = Math.min(visibleOffset, stripeExpiryOffset);
     for (SubscriberGroup group : groups.values()) {
-      group.publish(chunks, SourceState.capture(source), retainedStripeOffset);
+      group.publish(chunks, SourceState.capture(source));
     }
     RecordChunk.releaseAll(chunks);
-    forwardedStripes.releaseBelow(retainedStripeOffset);
   }
 
   /**
@@ -198,9 +170,7 @@ public final class FanOut {
   public void close() {
     Failure failure = source.createUnavailableFailure();
     groups.values().forEach(group -> group.failSubscriptions(failure, true));
-    groups.values().forEach(SubscriberGroup::releaseStripes);
     groups.clear();
-    forwardedStripes.releaseBelow(Long.MAX_VALUE);
     RecordChunk.releaseAll(unpublished);
     unpublished.clear();
     backlog.close();
@@ -215,13 +185,11 @@ public final class FanOut {
   void submitRemoval(SubscriberGroup group, Subscription subscription) {
     context.guardedExecutor().execute(() -> {
       backlog.cancelRead(subscription);
-      subscriptionCount--;
       pushedCount -= subscription.getRequest().creditBytes() > 0 ? 1 : 0;
       subscriptions.remove(subscription);
       remainingLingerCheckCount = READER_LINGER_CHECK_COUNT;
       if (group.countRemoval() == 0) {
         groups.remove(group.getEventLoop());
-        group.releaseStripes();
       }
     });
   }
@@ -232,17 +200,6 @@ public final class FanOut {
     return new FilteredSender(subscription,
         new BatchFilter(subscription.getRequest().filter(), startOffset, decompressedBatches), context.filterExecutor(),
         sendMessage);
-  }
-
-  private long findMinStripeOffset(Subscription subscription) {
-    return forwardedStripes.getChunks().stream().limit(subscription.isOpenedByPeer() ? 1 : 0)
-        .mapToLong(RecordChunk::firstOffset).reduce(source.getMinStripeOffset(), Math::min);
-  }
-
-  private SubscriberGroup createGroup(EventLoop loop) {
-    var group = new SubscriberGroup(this, loop);
-    forwardedStripes.getChunks().forEach(group::forwardStripe);
-    return group;
   }
 
   private void startSubscription(Subscription subscription, boolean canServe) {
@@ -275,7 +232,6 @@ public final class FanOut {
       subscription.fail(
           Failure.createAmbiguousOffset(startOffset, source.getVersion().restoredEndOffset().orElseThrow()));
     } else if (backlog.checkOffset(subscription, startOffset, subscription::fail)) {
-      subscriptionCount++;
       pushedCount += request.creditBytes() > 0 ? 1 : 0;
       subscription.setSentOffset(startOffset);
       subscriptions.add(subscription);
@@ -284,10 +240,10 @@ public final class FanOut {
         // The reader's first token covers startOffset, and a later leadership may have written the records before it.
         version = new LogVersion(LeaderEpochIndex.UNKNOWN, version.settingsEpoch(), version.restoredEndOffset());
       }
-      groups.computeIfAbsent(subscription.getEventLoop(), this::createGroup)
+      groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,
               startOffset > endOffset ? LeaderEpochIndex.UNKNOWN : source.findLeaderEpochId(startOffset),
-              Optional.of(version), true, findMinStripeOffset(subscription),
+              Optional.of(version),
               source.findBlockSource().map(BlockSource::getVisiblePosition)));
     }
   }

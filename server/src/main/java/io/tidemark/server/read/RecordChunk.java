@@ -2,7 +2,6 @@ package io.tidemark.server.read;
 
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.record.RecordBatches;
-import io.tidemark.protocol.stripe.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -13,10 +12,9 @@ import org.jspecify.annotations.Nullable;
  * and shared between threads, so nobody moves its indexes.
  *
  * @param leaderEpochId that of the record before {@code endOffset}
- * @param slotMask the slots whose batches are present; all of them, except in {@link FanOut#forwardStripe}
  * @param span present in the results of a source that serves blocks
  */
-public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches, long slotMask,
+public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches,
     @Nullable Span span) {
   /**
    * The positions of the one entry whose records a chunk has.
@@ -38,19 +36,9 @@ public record RecordChunk(long firstOffset, long endOffset, long leaderEpochId, 
     }
   }
 
-  /** Creates a chunk of some slots. */
-  public RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches, long slotMask) {
-    this(firstOffset, endOffset, leaderEpochId, batches, slotMask, null);
-  }
-
-  /** Creates the chunk of one entry. */
-  public RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches, Span span) {
-    this(firstOffset, endOffset, leaderEpochId, batches, Slots.ALL, span);
-  }
-
-  /** Creates a chunk without gaps. */
+  /** Creates a chunk without positions. */
   public RecordChunk(long firstOffset, long endOffset, long leaderEpochId, ByteBuf batches) {
-    this(firstOffset, endOffset, leaderEpochId, batches, Slots.ALL);
+    this(firstOffset, endOffset, leaderEpochId, batches, null);
   }
 
   /** Releases one reference to each chunk. */

@@ -105,14 +105,6 @@ public interface RecordSource {
   }
 
   /**
-   * Returns the lowest offset from which the source serves a stripe. One that fetches older records from another source
-   * refuses them, since it would fetch all other slots too.
-   */
-  default long getMinStripeOffset() {
-    return 0;
-  }
-
-  /**
    * Returns whether {@link #readRecords} may be called for {@code offset} now. If not, the source fetches that record
    * while the reader holds no memory, and calls back in a later task: with true to be asked again, or with false if it
    * cannot supply the record.

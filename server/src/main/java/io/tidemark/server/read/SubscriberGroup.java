@@ -3,7 +3,6 @@ package io.tidemark.server.read;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.transport.EventLoop;
-import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -14,8 +13,6 @@ final class SubscriberGroup {
   private final EventLoop eventLoop;
   /** Owned by {@code eventLoop}. */
   private final Set<Subscription> subscriptions = new LinkedHashSet<>();
-  /** Owned by {@code eventLoop}. */
-  private final ForwardedStripes forwardedStripes = new ForwardedStripes();
   /** Owned by the source's event loop, which calls the other methods unless noted. */
   private int memberCount;
 
@@ -50,38 +47,14 @@ final class SubscriberGroup {
     return --memberCount;
   }
 
-  void publish(List<RecordChunk> chunks, SourceState state, long retainedStripeOffset) {
+  void publish(List<RecordChunk> chunks, SourceState state) {
     chunks.forEach(chunk -> chunk.batches().retain());
     eventLoop.execute(() -> {
       for (Subscription subscription : subscriptions) {
         subscription.offerRecords(chunks, state);
       }
       RecordChunk.releaseAll(chunks);
-      forwardedStripes.releaseBelow(retainedStripeOffset);
     });
-  }
-
-  void forwardStripe(RecordChunk chunk) {
-    chunk.batches().retain();
-    eventLoop.execute(() -> {
-      forwardedStripes.addChunk(chunk);
-      subscriptions.forEach(subscription -> subscription.offerStripe(chunk));
-    });
-  }
-
-  /** Called on this group's event loop. */
-  Collection<RecordChunk> getForwardedStripes() {
-    return forwardedStripes.getChunks();
-  }
-
-  void discardStripes(Failure failure) {
-    eventLoop.execute(() -> subscriptions.stream().filter(Subscription::isStriped).toList()
-        .forEach(subscription -> subscription.failImmediately(failure)));
-    releaseStripes();
-  }
-
-  void releaseStripes() {
-    eventLoop.execute(() -> forwardedStripes.releaseBelow(Long.MAX_VALUE));
   }
 
   void failSubscriptions(Failure failure, boolean includeLocal) {

@@ -7,13 +7,11 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.StreamControl;
-import io.tidemark.protocol.stripe.Slots;
 import io.tidemark.server.runtime.ReadMeter;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.MemoryQuota;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -27,12 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Subscription {
   private static final int MAX_MESSAGE_BYTES = 1 << 20;
-  /** A reader measures a stripe's progress by its messages, which must therefore be frequent on a slow link too. */
-  private static final int MAX_STRIPE_MESSAGE_BYTES = 64 << 10;
   /** No subscription adds to a connection that has queued this much, so one client cannot take the node's quota. */
   private static final int MAX_QUEUED_BYTES = 16 << 20;
-  /** Each peer is sent a copy, and its pings wait behind the queue. */
-  private static final int MAX_PEER_QUEUED_BYTES = 512 << 10;
   /** Less may only be waiting for the end of the event loop's iteration. */
   private static final int MIN_CONGESTED_BYTES = 16 << 10;
   /** The heap objects with which a connection queues a shared buffer. */
@@ -55,12 +49,7 @@ public final class Subscription {
   private @Nullable FilteredSender filteredSender;
   /** Present from the first request for blocks. */
   private @Nullable BlockCursor blocks;
-  /** Absent while the reader takes the whole stream. */
-  private volatile @Nullable StripeCursor stripe;
-  /** In a stripe, the lowest offset of any slot. */
   private long nextOffset;
-  /** Whether a forwarded stripe that the group retains may continue this subscription. */
-  private boolean hasMissedStripe;
   private boolean hasExhaustedCredit;
   private long visibleOffset;
   private long visiblePosition = SourceState.NO_POSITION;
@@ -106,22 +95,6 @@ public final class Subscription {
     }
   }
 
-  public void assignSlots(StreamControl.AssignSlots slots) {
-    if (group == null || slots.fromOffset() < 0 || filteredSender != null || slots.blockBits() < 0
-        || slots.blockBits() > Slots.MAX_BLOCK_BITS || stripe != null && stripe.getBlockBits() != slots.blockBits()) {
-      fail(Failure.of(ErrorCode.INVALID_ARGUMENT, slots + " needs an open, unfiltered subscription, an offset from 0,"
-          + " and unchanged blockBits from 0 to " + Slots.MAX_BLOCK_BITS));
-      return;
-    }
-    if (stripe == null) {
-      stripe = new StripeCursor(nextOffset, slots.blockBits());
-    }
-    stripe.assignSlots(slots.slotMask(), slots.fromOffset());
-    nextOffset = stripe.getNextOffset();
-    hasMissedStripe = true;
-    readIfBehind();
-  }
-
   /** Ends the subscription with an error, in a later task. May be called from any thread. */
   public void fail(Failure failure) {
     getEventLoop().execute(() -> failImmediately(failure));
@@ -148,15 +121,6 @@ public final class Subscription {
       connection.send(requestId, failure);
       close();
     }
-  }
-
-  /** Returns whether the subscriber is a proxy that asks another for a stripe. */
-  public boolean isOpenedByPeer() {
-    return request.local() && request.fromOffset() == LogRequest.FROM_END && request.creditBytes() == 0;
-  }
-
-  boolean isStriped() {
-    return stripe != null;
   }
 
   public void close() {
@@ -220,25 +184,14 @@ public final class Subscription {
     readIfBehind();
   }
 
-  /** Offers batches that the source has received and not yet reassembled. */
-  void offerStripe(RecordChunk chunk) {
-    if (stripe != null && stripe.needsChunk(chunk)) {
-      pushChunks(List.of(chunk), new ReadResponse.Records(visibleOffset, false));
-      if (stripe.needsChunk(chunk) && !hasMissedStripe) {
-        hasMissedStripe = true;
-        readIfBehind();
-      }
-    }
-  }
-
-  private void pushChunks(Collection<RecordChunk> chunks, ReadResponse.Records header) {
+  private void pushChunks(List<RecordChunk> chunks, ReadResponse.Records header) {
     if (readReservation != null || closed || blocks != null || isBackedUp()) {
       return;
     }
     List<RecordChunk> selected = selectChunks(chunks);
     if (!selected.isEmpty()) {
       // These records are in memory already, so a current reader does not wait for the memory that paused ones hold.
-      MemoryQuota.Reservation reservation = quota.tryOverdraw(sendsCopies() ? sumBytes(selected) : 0);
+      MemoryQuota.Reservation reservation = quota.tryOverdraw(filteredSender != null ? sumBytes(selected) : 0);
       if (reservation != null) {
         shareChunks(selected, reservation);
         sendChunks(selected, header, reservation);
@@ -325,13 +278,9 @@ public final class Subscription {
     }
   }
 
-  private boolean sendsCopies() {
-    return stripe != null || filteredSender != null;
-  }
-
   /** Charges {@code chunks} once for all readers, and {@code reservation} only for its views of them. */
   private void shareChunks(List<RecordChunk> chunks, MemoryQuota.Reservation reservation) {
-    if (sendsCopies()) {
+    if (filteredSender != null) {
       return;
     }
     FanOut fanOut = Objects.requireNonNull(group).getFanOut();
@@ -345,10 +294,7 @@ public final class Subscription {
     reservation.resize(viewBytes);
   }
 
-  private List<RecordChunk> selectChunks(Collection<RecordChunk> chunks) {
-    if (stripe != null) {
-      return stripe.selectParts(chunks, Math.min(creditBytes, getMaxQueuedBytes()));
-    }
+  private List<RecordChunk> selectChunks(List<RecordChunk> chunks) {
     List<RecordChunk> selected = new ArrayList<>(chunks.size());
     long offset = nextOffset;
     long remainingBytes = creditBytes;
@@ -379,9 +325,8 @@ public final class Subscription {
       RecordChunk chunk = chunks.get(index);
       messageBytes += chunk.batches().readableBytes();
       boolean isLast = index == chunks.size() - 1;
-      // A message has one leadership, so that a reader can verify that its sources change it at the same offset.
-      if (isLast || messageBytes >= (stripe == null ? MAX_MESSAGE_BYTES : MAX_STRIPE_MESSAGE_BYTES)
-          || chunks.get(index + 1).slotMask() != chunk.slotMask()
+      // A message has one leadership, so that one position token is exact for each of its records.
+      if (isLast || messageBytes >= MAX_MESSAGE_BYTES
           || chunks.get(index + 1).leaderEpochId() != chunk.leaderEpochId()) {
         sendMessage(chunks.subList(startIndex, index + 1), header, isCongested, isLast ? reservation : null);
         creditBytes -= messageBytes;
@@ -397,19 +342,10 @@ public final class Subscription {
       MemoryQuota.@Nullable Reservation reservation) {
     RecordChunk last = chunks.getLast();
     List<ByteBuf> payload = new ArrayList<>();
-    ReadResponse.Records message;
-    if (stripe == null) {
-      chunks.forEach(chunk -> payload.add(chunk.batches().slice().retain()));
-      nextOffset = last.endOffset();
-      message = new ReadResponse.Records(header.visibleOffset(), header.fromLeader(), last.leaderEpochId(),
-          isCongested, 0, 0, 0);
-    } else {
-      payload.add(StripeCursor.copyBatches(chunks));
-      stripe.recordSent(last);
-      nextOffset = stripe.getNextOffset();
-      message = new ReadResponse.Records(header.visibleOffset(), header.fromLeader(), last.leaderEpochId(),
-          isCongested, last.endOffset(), last.slotMask(), StripeCursor.sumBaseOffsets(chunks));
-    }
+    chunks.forEach(chunk -> payload.add(chunk.batches().slice().retain()));
+    nextOffset = last.endOffset();
+    var message =
+        new ReadResponse.Records(header.visibleOffset(), header.fromLeader(), last.leaderEpochId(), isCongested);
     if (filteredSender != null) {
       filteredSender.submitMessage(message, payload, reservation, this::onChunksSent);
       return;
@@ -437,36 +373,21 @@ public final class Subscription {
 
   /** Returns whether the reader should first take what it was sent. */
   private boolean isBackedUp() {
-    return connection.getQueuedBytes() >= getMaxQueuedBytes() || (unsentCount.get() > 0 && quota.isUnderPressure());
-  }
-
-  private int getMaxQueuedBytes() {
-    return isOpenedByPeer() ? MAX_PEER_QUEUED_BYTES : MAX_QUEUED_BYTES;
+    return connection.getQueuedBytes() >= MAX_QUEUED_BYTES || (unsentCount.get() > 0 && quota.isUnderPressure());
   }
 
   private void readIfBehind() {
-    // A reader's older records are checked against the floor, whereas a peer checks its own readers.
-    if (hasMissedStripe && stripe != null && group != null && creditBytes > 0
-        && (nextOffset >= visibleOffset
-            || isOpenedByPeer() && group.getForwardedStripes().stream().anyMatch(stripe::continuesLowestSlot))) {
-      Collection<RecordChunk> forwarded = group.getForwardedStripes();
-      pushChunks(forwarded, new ReadResponse.Records(visibleOffset, false));
-      hasMissedStripe = forwarded.stream().anyMatch(stripe::needsChunk);
-    }
     if (group == null || closed || readReservation != null || creditBytes <= 0) {
       return;
     }
     BlockCursor.Fetch fetch = blocks == null ? null : blocks.selectFetch(visibleOffset, visiblePosition);
     boolean isBehind = blocks == null ? nextOffset < visibleOffset : fetch != null;
-    if (isBackedUp() && (isBehind || hasMissedStripe)) {
+    if (isBackedUp() && isBehind) {
       scheduleRetry();
     } else if (isBehind) {
-      if (stripe != null) {
-        nextOffset = stripe.skipOtherBlocks(visibleOffset);
-      }
       int readBytes = quota.isUnderPressure()
           ? BacklogReader.MIN_READ_BYTES
-          : Math.clamp(stripe == null ? creditBytes : stripe.estimateReadBytes(creditBytes),
+          : Math.clamp(creditBytes,
               BacklogReader.MIN_READ_BYTES, BacklogReader.MAX_READ_BYTES);
       PendingRead read = blocks == null || fetch == null
           ? new PendingRead(this, nextOffset, null, readBytes)

@@ -87,7 +87,6 @@ public final class ClientSubscriptions {
     }
     switch (control) {
       case StreamControl.AddCredit credit -> subscription.addCredit(credit.creditBytes());
-      case StreamControl.AssignSlots slots -> subscription.assignSlots(slots);
       case StreamControl.FetchBlocks fetch -> subscription.fetchBlocks(fetch);
       case StreamControl.CancelFetch cancel -> subscription.cancelFetch(cancel.fetchId());
       case StreamControl.Unsubscribe _ -> subscription.close();

@@ -108,7 +108,7 @@ final class ForwardedSubscription implements SubscriptionListener {
   }
 
   @Override
-  public boolean allowsStripes() {
+  public boolean allowsBlocks() {
     return false;
   }
 

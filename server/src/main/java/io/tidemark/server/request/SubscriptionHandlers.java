@@ -11,7 +11,6 @@ record SubscriptionHandlers(ReplicaManager replicas, MetadataService metadata) {
   void registerHandlers(RequestTable.Builder table) {
     table.addUncountedHandler(LogRequest.Subscribe.class, this::openSubscription);
     table.addUncountedHandler(StreamControl.AddCredit.class, SubscriptionHandlers::controlSubscription);
-    table.addUncountedHandler(StreamControl.AssignSlots.class, SubscriptionHandlers::controlSubscription);
     table.addUncountedHandler(StreamControl.FetchBlocks.class, SubscriptionHandlers::controlSubscription);
     table.addUncountedHandler(StreamControl.CancelFetch.class, SubscriptionHandlers::controlSubscription);
     table.addUncountedHandler(StreamControl.Unsubscribe.class, SubscriptionHandlers::controlSubscription);

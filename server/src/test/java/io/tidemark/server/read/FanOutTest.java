@@ -9,9 +9,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ReadResponse;
-import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.record.RecordCursor;
-import io.tidemark.protocol.stripe.Slots;
 import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.transport.Connection;
@@ -21,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -197,8 +194,7 @@ class FanOutTest {
 
     completeBarrier(true);
     assertThat(subscriber.messages).containsExactly(
-        new ReadResponse.Subscribed(2, 2, InMemoryRecordSource.LEADER_EPOCH_ID, Optional.of(source.getVersion()),
-            true, 0));
+        new ReadResponse.Subscribed(2, 2, InMemoryRecordSource.LEADER_EPOCH_ID, Optional.of(source.getVersion())));
   }
 
   @Test
@@ -322,105 +318,12 @@ class FanOutTest {
   }
 
   @Test
-  void sendsOnlyTheAssignedSlotsWithTheScannedOffset() {
-    Subscriber subscriber = subscribeLocally();
-    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0xFFFF, 0, Slots.NO_BLOCKS));
-
-    appendRecords(100);
-
-    List<Long> expectedOffsets = listOffsets(0xFFFF, 0, 100);
-    assertThat(subscriber.offsets).isEqualTo(expectedOffsets).hasSizeBetween(15, 35);
-    assertThat(subscriber.messages.getLast()).isEqualTo(new ReadResponse.Records(100, false,
-        InMemoryRecordSource.LEADER_EPOCH_ID, false, 100, 0xFFFF, expectedOffsets.stream().reduce(0L, Long::sum)));
-  }
-
-  @Test
-  void startsAddedSlotsAtTheirOffsetWithoutRepeatingTheOthers() {
-    Subscriber subscriber = subscribeLocally();
-    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0xFFFF, 0, Slots.NO_BLOCKS));
-    appendRecords(100);
-    subscriber.offsets.clear();
-
-    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0xFFFF_FFFFL, 40, Slots.NO_BLOCKS));
-    runTasks();
-
-    assertThat(subscriber.offsets).isEqualTo(listOffsets(0xFFFF_0000L, 40, 100)).isNotEmpty();
-  }
-
-  @Test
-  void refusesAddedSlotsBelowTheFloor() {
-    Subscriber subscriber = subscribeLocally();
-    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0, 0, Slots.NO_BLOCKS));
-    appendRecords(100);
-    source.floor = new Floor(50);
-
-    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(0xFFFF, 40, Slots.NO_BLOCKS));
-    runTasks();
-
-    assertThat(subscriber.offsets).isEmpty();
-    assertThat(subscriber.errorCodes).containsExactly(ErrorCode.BELOW_FLOOR);
-  }
-
-  @Test
-  void forwardsStripesBeforeTheyAreVisibleToStripedSubscriptionsOnly() {
-    List<RecordChunk> chunks = List.of(source.appendChunk(50), source.appendChunk(50));
-    source.chunks.clear();
-    forwardStripe(chunks.get(0), 0xFFFF);
-    Subscriber unstriped = subscribeLocally();
-    Subscriber striped = subscribeLocally();
-    striped.subscription.assignSlots(new StreamControl.AssignSlots(0xFF_FF00, 0, Slots.NO_BLOCKS));
-
-    forwardStripe(chunks.get(1), 0xFFFF);
-
-    assertThat(striped.offsets).isEqualTo(listOffsets(0xFF00, 0, 100)).isNotEmpty();
-    assertThat(unstriped.offsets).isEmpty();
-    source.chunks.addAll(chunks);
-    fanOut.publishRecords();
-    runTasks();
-    assertThat(striped.offsets).containsExactlyInAnyOrderElementsOf(listOffsets(0xFF_FF00, 0, 100));
-  }
-
-  @Test
   void failsLocalSubscriptionsOnClose() {
     Subscriber subscriber = subscribeLocally();
     fanOut.addRecords(source.appendChunk(1).retainFrom(0), 1);
     fanOut.close();
     runTasks();
     assertFailedWithoutRecords(subscriber, ErrorCode.REPLICA_UNAVAILABLE);
-  }
-
-  @Test
-  void stripeOfBlocksReadsAboutItsOwnShareOfTheDisk() {
-    for (int count = 0; count < 32; count++) {
-      appendUncachedRecords(16);
-    }
-    Subscriber subscriber = openSubscription(new LogRequest.Subscribe(1, 0, true, "", 0));
-    long quarterMask = Slots.getGroupMask(0) | Slots.getGroupMask(1);
-    subscriber.subscription.assignSlots(new StreamControl.AssignSlots(quarterMask, 0, 4));
-    subscriber.subscription.addCredit(CREDIT_BYTES);
-    runTasks();
-
-    int readCount = 0;
-    for (; !source.pendingReads.isEmpty(); readCount++) {
-      completeRead();
-    }
-
-    assertThat(subscriber.offsets).isEqualTo(LongStream.range(0, 32 * 16).filter(offset -> offset / 16 % 4 == 0)
-        .boxed().toList());
-    // The three chunks after its last block are read too, so that the reader learns that it is current.
-    assertThat(readCount).isEqualTo(8 + 3);
-  }
-
-  @Test
-  void refusesBlockBitsThatAreOutOfRangeOrChanged() {
-    for (int blockBits : List.of(-1, Slots.MAX_BLOCK_BITS + 1, 5)) {
-      Subscriber subscriber = openSubscription(new LogRequest.Subscribe(1, 0, true, "", 0));
-      subscriber.subscription.assignSlots(new StreamControl.AssignSlots(1, 0, blockBits == 5 ? 4 : blockBits));
-      subscriber.subscription.assignSlots(new StreamControl.AssignSlots(3, 0, blockBits));
-      runTasks();
-
-      assertFailedWithoutRecords(subscriber, ErrorCode.INVALID_ARGUMENT);
-    }
   }
 
   private static void assertFailedWithoutRecords(Subscriber subscriber, ErrorCode expectedCode) {
@@ -432,17 +335,6 @@ class FanOutTest {
     RecordChunk chunk = source.appendChunk(recordCount);
     fanOut.addRecords(chunk.retainFrom(0), chunk.batches().readableBytes());
     fanOut.publishRecords();
-    runTasks();
-  }
-
-  private static List<Long> listOffsets(long slotMask, long fromOffset, long toOffset) {
-    return LongStream.range(fromOffset, toOffset)
-        .filter(offset -> Slots.containsSlot(slotMask, Slots.computeSlot(offset, Slots.NO_BLOCKS))).boxed().toList();
-  }
-
-  private void forwardStripe(RecordChunk chunk, long slotMask) {
-    fanOut.forwardStripe(new RecordChunk(chunk.firstOffset(), chunk.endOffset(), chunk.leaderEpochId(),
-        chunk.batches().retain(), slotMask));
     runTasks();
   }
 

@@ -47,7 +47,7 @@ class PacedConnectionTest {
     }
 
     assertThat(egress.findLimit().orElseThrow()).isLessThan(2_000.0 * APPEND_BYTES_PER_MILLI);
-    assertThat(maxProxyQueuedBytes).as("20 ms of the stripe").isLessThan(20 * APPEND_BYTES_PER_MILLI / 15);
+    assertThat(maxProxyQueuedBytes).as("20 ms of the proxy's share").isLessThan(20 * APPEND_BYTES_PER_MILLI / 15);
     long firstHostBytes = firstHostReaders.stream().mapToLong(reader -> reader.receivedBytes).sum();
     assertThat((double) secondHostReader.receivedBytes / firstHostBytes).isBetween(0.8, 1.25);
   }

@@ -35,6 +35,7 @@ import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.message.SnapshotResponse;
 import io.tidemark.protocol.message.StatusResponse;
+import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
 import io.tidemark.protocol.model.LogPosition;

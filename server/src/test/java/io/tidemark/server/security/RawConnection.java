@@ -3,6 +3,8 @@ package io.tidemark.server.security;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.transport.Connection;
 import io.tidemark.transport.ConnectionListener;

@@ -124,9 +124,6 @@ public final class SimulationRun {
     if (seed % 11 < 3) {
       workload.startProxies();
     }
-    if (seed % 17 < 5) {
-      workload.startSharingReaders();
-    }
     if (seed % 29 < 10) {
       workload.startConditionalProducers();
     }

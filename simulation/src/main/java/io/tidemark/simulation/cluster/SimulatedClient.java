@@ -5,7 +5,6 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSubscription;
-import io.tidemark.client.internal.SharedReads;
 import io.tidemark.client.internal.SnapshotDownload;
 import io.tidemark.client.internal.SnapshotUpload;
 import io.tidemark.client.internal.SubscriptionListener;
@@ -34,7 +33,6 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A host that runs the production client. */
@@ -43,7 +41,6 @@ public final class SimulatedClient {
   private final int hostId;
   private final SimulatedProcess process;
   private final ProcessNetwork network;
-  private final Supplier<AsyncClient> clientFactory;
   private final AsyncClient asyncClient;
 
   SimulatedClient(World world, int hostId, List<Address> bootstrap, ClientOptions options) {
@@ -57,22 +54,15 @@ public final class SimulatedClient {
     process = new SimulatedProcess(world.scheduler(), world.createClock(), task -> world.runTask(hostName, task));
     SimulatedEventLoop eventLoop = new SimulatedEventLoop(process, world.parameters().maxTaskDelayNanos);
     network = world.network().attachProcess(hostId, process, List.of(eventLoop));
-    var sharedReads = new SharedReads();
     Network clientNetwork = user.isEmpty() ? network : new UserNetwork(network, user);
-    clientFactory = () -> new AsyncClient(clientNetwork, eventLoop, bootstrap, options,
-        world.scheduler().getRandom().createChild(), sharedReads);
-    asyncClient = clientFactory.get();
+    asyncClient = new AsyncClient(clientNetwork, eventLoop, bootstrap, options,
+        world.scheduler().getRandom().createChild());
   }
 
   /** Accepts connections on this host, so that a test can play the part of a server. */
   public void listen(Address address, ConnectionListener listener) throws IOException {
     world.network().assignAddress(hostId, address);
     network.listen(address, _ -> listener);
-  }
-
-  /** Creates a further client in this process, with its own connections. The caller closes it. */
-  public AsyncClient createAsyncClient() {
-    return clientFactory.get();
   }
 
   /** Returns the id that stands for this client in the {@link SimulatedNetwork}. */

@@ -6,15 +6,12 @@ import io.tidemark.client.internal.AsyncSubscription;
 import io.tidemark.client.internal.SubscriptionListener;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.record.RecordBatches;
-import io.tidemark.protocol.stripe.PeerShare;
-import io.tidemark.protocol.stripe.Slots;
 import io.tidemark.simulation.invariant.InvariantViolation;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A subscription that checks that the client delivers consecutive offsets, across every change of replica. */
 final class CheckedSubscription implements SubscriptionListener {
-  private static final double STRIPED_CHANCE = 0.5;
+  private static final double BLOCKS_CHANCE = 0.5;
 
   private final Actor owner;
   private final AsyncSubscription subscription;
@@ -23,19 +20,12 @@ final class CheckedSubscription implements SubscriptionListener {
   private @Nullable TidemarkException failure;
 
   CheckedSubscription(Actor owner, SubscriptionSpec spec) {
-    this(owner, spec, STRIPED_CHANCE);
-  }
-
-  CheckedSubscription(Actor owner, SubscriptionSpec spec, double stripedChance) {
     this.owner = owner;
     nextOffset = owner.context.log().resolveOffset(spec.fromOffset());
     maxCreditDelayNanos = owner.random.drawNanos(0.1, 500);
     subscription = owner.client.getAsyncClient().subscribe(owner.context.log(), spec, this);
-    if (owner.random.drawChance(stripedChance)) {
-      // A peer makes the subscription striped on any link. Other nodes stand in for proxies.
-      subscription
-          .setPeerShares(Map.of(owner.random.drawElement(owner.context.cluster().getNodes()).getInfo().address(),
-              new PeerShare(Slots.getGroupMask(0), 0, 1)));
+    if (owner.random.drawChance(BLOCKS_CHANCE)) {
+      subscription.preferBlocks();
     }
   }
 

@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class StripedSubscriptionTest implements SubscriptionListener {
+class ParallelSubscriptionTest implements SubscriptionListener {
   private static final int WINDOW_BYTES = 8 << 20;
   /** More than one link carries. */
   private static final int HIGH_BYTES_PER_MILLI = 15_000;
@@ -27,7 +27,6 @@ class StripedSubscriptionTest implements SubscriptionListener {
   private TidemarkException failure;
   private int listenerBytesPerMilli = Integer.MAX_VALUE;
   private int heldBytes;
-  private int discardCount;
   private long appendedBytes;
   private long nextOffset;
 
@@ -53,11 +52,6 @@ class StripedSubscriptionTest implements SubscriptionListener {
   }
 
   @Override
-  public void onStripesDiscarded() {
-    discardCount++;
-  }
-
-  @Override
   public void onFailure(TidemarkException exception) {
     failure = exception;
   }
@@ -75,7 +69,7 @@ class StripedSubscriptionTest implements SubscriptionListener {
 
   @Test
   void sendsNoDuplicatesInSteadyState() {
-    startStripes();
+    startBlocks();
     long initialBytes = Arrays.stream(sources.sentBytes).sum();
 
     runLoad(HIGH_BYTES_PER_MILLI, 2_000);
@@ -87,7 +81,7 @@ class StripedSubscriptionTest implements SubscriptionListener {
   void usesOneConnectionWhileThatSuffices() {
     subscribe(1000);
     runLoad(5_000, 2_000);
-    assertThat(sources.assignmentCount).isZero();
+    assertThat(sources.fetchCount).isZero();
 
     runLoad(HIGH_BYTES_PER_MILLI, 1_000);
     assertThat(sources.streams).hasSize(4);
@@ -98,28 +92,28 @@ class StripedSubscriptionTest implements SubscriptionListener {
   }
 
   @Test
-  void slowListenerDoesNotStripe() {
+  void slowListenerFetchesNoBlocks() {
     subscribe(1000);
     listenerBytesPerMilli = 1_000;
 
     assertThat(runLoad(5_000, 10_000)).isGreaterThan(5_000);
-    assertThat(sources.assignmentCount).isZero();
+    assertThat(sources.fetchCount).isZero();
   }
 
   @Test
-  void assignsNoSlotsToNodesOfRelease020() {
+  void asksNodesOfRelease040ForNoBlocks() {
     subscribe(1000);
-    sources.acceptsStripes = false;
+    sources.servesBlocks = false;
 
     runLoad(HIGH_BYTES_PER_MILLI, 2_000);
 
-    assertThat(sources.assignmentCount).isZero();
+    assertThat(sources.fetchCount).isZero();
     assertThat(nextOffset).isPositive();
   }
 
   @Test
-  void movesTheSlotsOfAPausedSource() {
-    startStripes();
+  void movesTheRequestsOfAPausedSource() {
+    startBlocks();
     cluster.pauseNode(3);
     sources.bytesPerMilli[3] = 0;
 
@@ -128,8 +122,8 @@ class StripedSubscriptionTest implements SubscriptionListener {
   }
 
   @Test
-  void movesTheSlotsOfAKilledSourceAtOnce() {
-    startStripes();
+  void movesTheRequestsOfAKilledSourceAtOnce() {
+    startBlocks();
     cluster.killNode(3);
 
     assertThat(runLoad(HIGH_BYTES_PER_MILLI, 1_000)).isLessThan(20);
@@ -137,7 +131,7 @@ class StripedSubscriptionTest implements SubscriptionListener {
 
   @Test
   void boundsTheBufferedBytesWhileTheListenerIsBlocked() {
-    startStripes();
+    startBlocks();
     long initialBytes = Arrays.stream(sources.sentBytes).sum();
     listenerBytesPerMilli = 0;
 
@@ -150,20 +144,19 @@ class StripedSubscriptionTest implements SubscriptionListener {
   }
 
   @Test
-  void keepsItsStripesAcrossAChangeOfLeadership() {
-    startStripes();
+  void keepsItsSourcesAcrossAChangeOfLeadership() {
+    startBlocks();
     long firstOffset = sources.endOffset + 100;
     sources.leaderEpochIds = (nodeId, offset) -> offset < firstOffset ? 1 : 2;
 
     assertThat(runLoad(HIGH_BYTES_PER_MILLI, 200)).isLessThan(20);
     assertThat(leaderEpochIds).containsExactly(1L, 2L);
     assertThat(sources.streams).hasSize(4);
-    assertThat(discardCount).isZero();
   }
 
   @Test
-  void neverMergesStripesOfTwoHistories() {
-    startStripes();
+  void neverMergesBlocksOfTwoHistories() {
+    startBlocks();
     long firstOffset = sources.endOffset + 100;
     sources.leaderEpochIds = (nodeId, offset) -> offset < firstOffset ? 1 : 2 + nodeId % 2;
 
@@ -175,7 +168,7 @@ class StripedSubscriptionTest implements SubscriptionListener {
 
   @Test
   void confirmsARefusalAtTheExactOffsetBeforeReportingIt() {
-    startStripes();
+    startBlocks();
 
     sources.streams.get(1).request.refuse(ErrorCode.BELOW_FLOOR);
     assertThat(failure).isNull();
@@ -192,7 +185,7 @@ class StripedSubscriptionTest implements SubscriptionListener {
         .subscribe(ScriptedCluster.LOCATION, SubscriptionSpec.followFrom(0), this);
   }
 
-  private void startStripes() {
+  private void startBlocks() {
     subscribe(1000);
     runLoad(HIGH_BYTES_PER_MILLI, 2_500);
     assertThat(sources.streams).hasSize(4);
