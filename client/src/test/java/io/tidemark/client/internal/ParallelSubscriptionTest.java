@@ -160,10 +160,13 @@ class ParallelSubscriptionTest implements SubscriptionListener {
     long firstOffset = sources.endOffset + 100;
     sources.leaderEpochIds = (nodeId, offset) -> offset < firstOffset ? 1 : 2 + nodeId % 2;
 
-    runLoad(HIGH_BYTES_PER_MILLI, 1_000);
+    sources.endOffset = firstOffset + 10_000;
+    for (int millis = 0; millis < 1_000 && failure == null; millis++) {
+      sources.runStep();
+    }
 
     assertThat(leaderEpochIds).hasSize(2);
-    assertThat(nextOffset).isGreaterThan(firstOffset + 1_000);
+    assertThat(failure.getCode()).isEqualTo(ErrorCode.HISTORY_DIVERGED);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.tidemark.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.client.AccessAdmin;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.AppendSession;
@@ -374,6 +375,26 @@ class AccessControlTest {
         exception -> assertThat(exception.getCode()).isEqualTo(ErrorCode.UNAUTHENTICATED));
     assertFailure(ErrorCode.UNAUTHENTICATED, () -> client.getAdmin().listLogs());
     assertFailure(ErrorCode.UNAUTHENTICATED, client::close);
+  }
+
+  @Test
+  void endsAStreamOfBlocksWhoseRightIsRevoked() throws Exception {
+    addGrant("fetcher", Right.READ, LOG);
+    long offset;
+    try (AppendSession session = cluster.admin.openSession(LOG)) {
+      offset = session.append(null, VALUE).join();
+    }
+    try (RawConnection connection = cluster.openConnection(1, cluster.createUserCredentials("fetcher"))) {
+      SecureCluster.waitUntil("the grant", () -> connection
+          .sendRequest(new LogRequest.Subscribe(logId, offset, false, "", 0)) instanceof ReadResponse.Subscribed);
+      connection.sendControl(new StreamControl.FetchBlocks(1, StreamControl.FetchBlocks.AT_OFFSET, 0, offset));
+      connection.sendControl(new StreamControl.AddCredit(1 << 20));
+      RawConnection.awaitResult(connection.firstBlockData);
+
+      cluster.admin.getAccess().removeGrant(new Grant("fetcher", Right.READ, LOG));
+
+      assertThat(connection.closeReason).succeedsWithin(SecureCluster.TIMEOUT);
+    }
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.tidemark.server.security;
 
+import io.tidemark.protocol.message.ReadResponse;
+import io.tidemark.protocol.message.StreamControl;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
@@ -20,6 +22,7 @@ final class RawConnection implements ConnectionListener, AutoCloseable {
   /** The failure that the node sent for the whole connection, or nothing once it has accepted the handshake. */
   final CompletableFuture<Optional<Failure>> handshake = new CompletableFuture<>();
   final CompletableFuture<String> closeReason = new CompletableFuture<>();
+  final CompletableFuture<Message> firstBlockData = new CompletableFuture<>();
   private final Map<Long, CompletableFuture<Message>> responses = new ConcurrentHashMap<>();
   private final Connection connection;
   private long lastRequestId;
@@ -39,6 +42,11 @@ final class RawConnection implements ConnectionListener, AutoCloseable {
     return awaitResult(response.applyToEither(getResponse(0), message -> message));
   }
 
+  /** Sends a further frame of the latest request. */
+  void sendControl(StreamControl control) {
+    connection.send(lastRequestId, control);
+  }
+
   @Override
   public void onConnected(Connection source) {
     handshake.complete(Optional.empty());
@@ -48,6 +56,9 @@ final class RawConnection implements ConnectionListener, AutoCloseable {
   public void onMessage(Connection source, long requestId, Message message, ByteBuf payload) {
     if (requestId == 0 && message instanceof Failure failure) {
       handshake.complete(Optional.of(failure));
+    }
+    if (message instanceof ReadResponse.BlockData) {
+      firstBlockData.complete(message);
     }
     getResponse(requestId).complete(message);
   }
