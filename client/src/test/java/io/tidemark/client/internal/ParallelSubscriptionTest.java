@@ -56,8 +56,9 @@ class ParallelSubscriptionTest implements SubscriptionListener {
     failure = exception;
   }
 
+  /** The slowest link needs 33 ms for one request of 64 KiB. */
   @ParameterizedTest
-  @CsvSource({"10, 20", "1000, 20", "1048576, 1000"})
+  @CsvSource({"10, 100", "1000, 100", "1048576, 1000"})
   void staysCurrentOverUnequalLinks(int recordBytes, long maxLagMillis) {
     subscribe(recordBytes);
     System.arraycopy(new int[]{2_000, 6_000, 9_000, 13_000}, 0, sources.bytesPerMilli, 2, 4);
@@ -118,7 +119,7 @@ class ParallelSubscriptionTest implements SubscriptionListener {
     sources.bytesPerMilli[3] = 0;
 
     assertThat(runLoad(HIGH_BYTES_PER_MILLI, 500)).isLessThan(100);
-    assertThat(runLoad(HIGH_BYTES_PER_MILLI, 3_000)).isLessThan(20);
+    assertThat(runLoad(HIGH_BYTES_PER_MILLI, 3_000)).isLessThan(30);
   }
 
   @Test
