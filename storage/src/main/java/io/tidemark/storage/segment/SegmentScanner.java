@@ -132,11 +132,18 @@ public final class SegmentScanner implements AutoCloseable {
     long position = segment.getFilePosition(tail);
     if (!isBuffered(byteCount) && position + byteCount <= fileBytes) {
       // Earlier entries may still be retained, so the buffer is replaced and not reused.
-      releaseBuffer();
-      bufferPosition = Blocks.alignDown(position);
-      long endPosition = Math.clamp(bufferPosition + readAheadBytes, position + byteCount, fileBytes);
-      buffer = Blocks.allocateAligned(allocator, (int) (Blocks.alignUp(endPosition) - bufferPosition));
-      buffer.writerIndex(file.readOrZeroFill(buffer.nioBuffer(0, buffer.capacity()), bufferPosition));
+      ByteBuf previous = buffer;
+      long startPosition = Blocks.alignDown(position);
+      int previousIndex = (int) Math.min(startPosition - bufferPosition, previous.writerIndex());
+      long endPosition = Math.clamp(startPosition + readAheadBytes, position + byteCount, fileBytes);
+      buffer = Blocks.allocateAligned(allocator, (int) (Blocks.alignUp(endPosition) - startPosition)).clear();
+      bufferPosition = startPosition;
+      // Reading the start of the frame again would double the transfers for frames of half a buffer.
+      int keptBytes = (int) Blocks.alignDown(previous.writerIndex() - previousIndex);
+      buffer.writeBytes(previous, previousIndex, keptBytes);
+      previous.release();
+      buffer.writerIndex(keptBytes
+          + file.readOrZeroFill(buffer.nioBuffer(keptBytes, buffer.capacity() - keptBytes), startPosition + keptBytes));
     }
     return isBuffered(byteCount);
   }
