@@ -3,7 +3,6 @@ package io.tidemark.server.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.client.AccessAdmin;
 import io.tidemark.client.AppendException;
 import io.tidemark.client.AppendSession;

@@ -1,7 +1,5 @@
 package io.tidemark.server.security;
 
-import io.tidemark.protocol.message.ReadResponse;
-import io.tidemark.protocol.message.StreamControl;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;

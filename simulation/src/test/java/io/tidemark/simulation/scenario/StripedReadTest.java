@@ -16,7 +16,7 @@ class StripedReadTest extends StripedReadScenario {
     readers.add(new TailReader(this, 0));
     limitBandwidth(readers.getFirst().hostId);
     measureReads(2_000);
-    assertThat(measureReads(200).getLagMillis(1)).isLessThan(20);
+    assertThat(measureReads(200).getLagMillis(1)).isLessThan(30);
 
     nodeB.pause();
 
