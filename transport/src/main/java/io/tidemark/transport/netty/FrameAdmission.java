@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  * granted. A frame is reserved whole, so frames cannot wait for each other. While the unreserved buffers of all
  * connections exceed their limit, a frame is reserved as soon as its size is known, so that it waits in its socket.
  * Used on the connection's event loop.
+ *
+ * <p>
+ * Once a peer has closed or reset its connection, the epoll channel reads all its input even without auto-read. Such
+ * a frame is completed while the unreserved buffers are within their limit, and is discarded otherwise.
  */
 final class FrameAdmission {
   /** A frame is buffered without a reservation until this much of it has arrived. */
@@ -30,6 +34,9 @@ final class FrameAdmission {
   private int deferredFrameBytes;
   private int unreservedBytes;
   private @Nullable MemoryQuota chargedQuota;
+  /** Whether the current read started although the frame waits and the unreserved buffers exceed their limit. */
+  private boolean isExcessRead;
+  private int excessBytes;
 
   /** {@code onWaitingChanged} and {@code onStalled} are called on any thread. */
   FrameAdmission(Supplier<@Nullable MemoryQuota> getQuota, IntPredicate acceptsFrame, Runnable onWaitingChanged,
@@ -96,14 +103,26 @@ final class FrameAdmission {
     return deferredFrameBytes > 0 || (reservation != null && !reservation.isGranted());
   }
 
+  void recordReadStart() {
+    isExcessRead = chargedQuota != null && isWaiting() && !chargedQuota.hasUnreservedRoom();
+  }
+
   void recordInput(int byteCount) {
     receivedBytes.addAndGet(byteCount);
+    if (isExcessRead) {
+      excessBytes += byteCount;
+      // An open connection reads on only to complete a TLS record, which has at most 16 KiB.
+      if (excessBytes > MAX_UNRESERVED_BYTES) {
+        onStalled.run();
+      }
+    }
   }
 
   /** Call this when the current frame has been delivered or discarded. */
   void releaseFrame() {
     boolean wasWaiting = isWaiting();
     deferredFrameBytes = 0;
+    excessBytes = 0;
     setUnreservedBytes(0);
     if (reservation != null) {
       reservation.close();

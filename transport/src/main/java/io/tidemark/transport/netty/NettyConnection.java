@@ -188,7 +188,7 @@ final class NettyConnection implements Connection {
     newChannel.pipeline().addLast(new ChannelEventHandler());
     // Ciphertext cannot be read into the buffer of a frame.
     var readBuffers = new ReadBufferAllocator(TlsPipeline.hasTls(newChannel) ? () -> null : decoder::retainReadBuffer,
-        admission::getMaxReadBytes);
+        admission);
     config.setAllocator(allocator).setRecvByteBufAllocator(readBuffers).setAutoRead(reading);
     eventLoop.registerChannel(newChannel).addListener(registration -> {
       if (!registration.isSuccess()) {

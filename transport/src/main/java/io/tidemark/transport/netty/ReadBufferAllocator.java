@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.util.UncheckedBooleanSupplier;
-import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -22,12 +21,12 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
   private static final int MAX_READS_PER_ITERATION = 4;
 
   private final Supplier<@Nullable ByteBuf> partialFrames;
-  private final IntSupplier maxReadBytes;
+  private final FrameAdmission admission;
 
-  ReadBufferAllocator(Supplier<@Nullable ByteBuf> partialFrames, IntSupplier maxReadBytes) {
+  ReadBufferAllocator(Supplier<@Nullable ByteBuf> partialFrames, FrameAdmission admission) {
     super(MIN_READ_BYTES, INITIAL_READ_BYTES, MAX_READ_BYTES);
     this.partialFrames = partialFrames;
-    this.maxReadBytes = maxReadBytes;
+    this.admission = admission;
     maxMessagesPerRead(MAX_READS_PER_ITERATION);
   }
 
@@ -43,11 +42,12 @@ final class ReadBufferAllocator extends AdaptiveRecvByteBufAllocator {
 
     @Override
     public ByteBuf allocate(ByteBufAllocator allocator) {
+      admission.recordReadStart();
       ByteBuf partialFrame = partialFrames.get();
       if (partialFrame != null) {
         return partialFrame;
       }
-      int limitBytes = maxReadBytes.getAsInt();
+      int limitBytes = admission.getMaxReadBytes();
       return guess() > limitBytes ? allocator.ioBuffer(limitBytes) : super.allocate(allocator);
     }
 
