@@ -2,6 +2,7 @@ package io.tidemark.storage.fs;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -84,6 +85,11 @@ enum Libc {
     return arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(PATH_CHARSET)).address();
   }
 
+  /** Returns the text of {@code errno} in the process's locale, as the JDK's exceptions contain it. */
+  static String describeErrno(int errno) {
+    return Downcall.describeErrno(errno);
+  }
+
   /** Returns whether any call of this process has failed because of a disk quota. */
   static boolean hasExceededQuota() {
     return quotaExceeded;
@@ -145,7 +151,9 @@ enum Libc {
     static String describeErrno(int errno) {
       try (Arena arena = Arena.ofConfined()) {
         long text = invoke(findFunction("strerror"), arena.allocate(STATE_LAYOUT), errno, 0, 0, 0, 0, 0);
-        return MemorySegment.ofAddress(text).reinterpret(Long.MAX_VALUE).getString(0);
+        // getString accepts only the standard charsets. ISO-8859-1 preserves each byte.
+        String bytes = MemorySegment.ofAddress(text).reinterpret(Long.MAX_VALUE).getString(0, ISO_8859_1);
+        return new String(bytes.getBytes(ISO_8859_1), PATH_CHARSET);
       }
     }
 
