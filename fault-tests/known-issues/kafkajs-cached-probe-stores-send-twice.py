@@ -4,22 +4,21 @@
 1. Its process pauses for 2.5 s during a send without a key. The retry gets a probe, which names node 3 for one partition.
    kafkajs caches that. The producer has not used a key so far.
 2. The leadership of one partition moves to node 2, which thereby becomes the single broker for kafkajs.
-3. It sends records with keys for both partitions, and node 2 is stopped with SIGTERM 1 s later, as in a rolling restart.
+3. It sends records with keys for both partitions, and node 2 is stopped with SIGTERM after its response, as in a rolling restart.
 
 The hidden leader makes kafkajs abort the first attempt after it has listed node 3. The second attempt stores the records through
 node 2, and sends an empty request to node 3, which withholds its response. After that timeout, kafkajs cannot
 connect to node 2, reads Metadata, and sends all records to the new single broker under the next sequences.
 
-RACE: the stop must follow the second attempt. CONTROL=1 omits the pause, so there is no probe. Needs node and kafkajs.
+CONTROL=1 omits the pause, so there is no probe. Needs node and kafkajs.
 Run from the root of a built checkout. Exit status: 0 correct behavior, 1 the fault, 2 failed setup.
 """
 from harness import *
 
-ROUND_COUNT = 2
 RECORD_COUNT = 10
 PRODUCER_SOURCE = """
 const { Kafka, logLevel, Partitioners } = require('kafkajs')
-const [brokers, topic, nodePid, recordCount, isControl] = process.argv.slice(2)
+const [brokers, topic, nodeAddress, stopCommand, recordCount, isControl] = process.argv.slice(2)
 const producer = new Kafka({ brokers: brokers.split(','), logLevel: logLevel.NOTHING, requestTimeout: 2000,
   retry: { retries: 100, maxRetryTime: 1000 } })
   .producer({ idempotent: true, maxInFlightRequests: 1, createPartitioner: Partitioners.DefaultPartitioner })
@@ -34,16 +33,19 @@ async function runProducer() {
   console.log('ready')
   await new Promise(resolve => process.stdin.once('data', resolve))
   const answered = []
-  // The listener only times the stop: it follows the first response of this send by 1 s.
+  // The listener blocks kafkajs until node 2 has stopped.
   producer.on(producer.events.REQUEST, ({ payload }) => {
-    if (answered.push(`${payload.apiName}@${payload.broker}`) === 1) {
-      setTimeout(() => process.kill(Number(nodePid), 'SIGTERM'), 1000)
+    const request = `${payload.apiName}@${payload.broker}`
+    if (request === `Produce@${nodeAddress}` && !answered.includes(request)) {
+      const [program, ...options] = JSON.parse(stopCommand)
+      require('child_process').execFileSync(program, options)
     }
+    answered.push(request)
   })
   const messages = Array.from({ length: Number(recordCount) }, (_, index) => ({ key: `k${index}`, value: `order-${index}` }))
   const result = await producer.send({ topic, messages }).then(offsets => ({ offsets }), error => ({ error: error.message }))
   console.log(JSON.stringify({ ...result, answered }))
-  setTimeout(() => process.exit(0), 1600)
+  process.exit(0)
 }
 runProducer()
 """
@@ -58,16 +60,18 @@ def transfer_leadership(cluster: Cluster, topic: str, partition: int, node_id: i
     wait_until(has_moved, 90, f"node {node_id} to lead partition {partition}")
 
 
-def run_round(cluster: Cluster, topic: str) -> tuple[int, dict]:
+def send_records(cluster: Cluster, topic: str) -> tuple[int, dict]:
     """Returns the number of stored records, and the result of the send."""
     cluster.call("log", "create", topic, "--partitions", 2)
     transfer_leadership(cluster, topic, 0, 3)
     transfer_leadership(cluster, topic, 1, 3)
-    node = cluster.get_nodes()[3]
+    nodes = cluster.get_nodes()
+    stop_command = [str(LAUNCHER), "cluster", "stop-node", "--directory", str(cluster.directory), "--node", "2"]
     script_path = cluster.directory.parent / "main.js"
     script_path.write_text(PRODUCER_SOURCE)
     producer = subprocess.Popen(
-        ["node", script_path, node["kafka_address"], topic, str(cluster.get_nodes()[2]["pid"]), str(RECORD_COUNT), str(int(IS_CONTROL))],
+        ["node", script_path, nodes[3]["kafka_address"], topic, nodes[2]["kafka_address"], json.dumps(stop_command),
+         str(RECORD_COUNT), str(int(IS_CONTROL))],
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     try:
         require(producer.stdout.readline() == "ready\n", "the first records were not sent")
@@ -79,15 +83,10 @@ def run_round(cluster: Cluster, topic: str) -> tuple[int, dict]:
 
 
 def check_behavior() -> tuple[bool, str]:
-    with start_cluster(node_count=3) as cluster:
-        for index in range(ROUND_COUNT):
-            stored_count, result = run_round(cluster, f"events-{index}")
-            print(f"round {index}: {stored_count} stored; {result.get('error')} {result['answered']}", flush=True)
-            if stored_count > RECORD_COUNT:
-                return False, f"one send of {RECORD_COUNT} records has stored {stored_count}"
-            cluster.kill_nodes([2])
-            cluster.start_nodes([2])
-        return True, f"no duplicate in {ROUND_COUNT} rounds"
+    with start_cluster("--set", "leader-balance-interval=off", node_count=3) as cluster:
+        stored_count, result = send_records(cluster, "events")
+        require(stored_count >= RECORD_COUNT, f"the send has failed: {result}")
+        return stored_count == RECORD_COUNT, f"one send of {RECORD_COUNT} records has stored {stored_count}: {result}"
 
 
 run_check(check_behavior)

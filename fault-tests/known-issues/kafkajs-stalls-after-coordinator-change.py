@@ -6,7 +6,7 @@ kafkajs sends all retries of a commit to the former coordinator. With the docume
 processes nothing for about 100 s, until the retries are used up.
 
 CONTROL=1 drains and restarts a node that does not lead the metadata log. Needs node and kafkajs.
-RACE: the first request after the trigger must be a commit, and not a heartbeat.
+The first request after the trigger must be a commit, so the heartbeat interval is longer than the script.
 """
 
 from harness import *
@@ -16,7 +16,7 @@ const { Kafka, logLevel } = require('kafkajs')
 const retry = { retries: 100, maxRetryTime: 1000 }
 const kafka = new Kafka({ brokers: process.argv[2].split(','), retry, logLevel: logLevel.NOTHING })
 const consumer = kafka.consumer({
-  groupId: 'indexer', retry, sessionTimeout: 6000, heartbeatInterval: 1000, maxWaitTimeInMs: 500,
+  groupId: 'indexer', retry, sessionTimeout: 300000, heartbeatInterval: 290000, maxWaitTimeInMs: 500,
 })
 consumer.on(consumer.events.CRASH, ({ payload }) => console.log(`CRASH restart=${payload.restart}: ${payload.error}`))
 
