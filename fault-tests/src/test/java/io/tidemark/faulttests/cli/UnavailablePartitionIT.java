@@ -69,6 +69,7 @@ class UnavailablePartitionIT {
       cluster.getLocalCluster().getNode(nodeId).resume();
     }
     pausedIds = List.of();
+    List.of("orders:0", "orders:1").forEach(UnavailablePartitionIT::waitUntilAvailable);
   }
 
   @Test
@@ -133,7 +134,7 @@ class UnavailablePartitionIT {
   void readOfAllPartitionsOpensWithoutPartitionZeroUnlessItsStartMoves() throws IOException {
     pauseNodes(FIRST_MAJORITY);
 
-    try (PartitionedReader reader = repeatOpening(
+    try (PartitionedReader reader = repeatRequest(
         () -> shortTimeoutClient.openPartitionedReader("orders", ReadOptions.fromOffset(0).follow(true)))) {
       assertThat(reader.poll(TestCluster.TIMEOUT)).map(PartitionBatch::partition).contains(1);
       for (ReadOptions start : List.of(ReadOptions.fromEnd(), ReadOptions.fromFloor())) {
@@ -148,10 +149,11 @@ class UnavailablePartitionIT {
   @Test
   void checkpointWaitsOnlyOnceForAPartitionWithoutAMajority() throws IOException {
     admin.registerConsumer("orders", ConsumerRegistration.fromFloor("running"));
-    try (ShardedConsumer consumer = shortTimeoutClient.joinConsumer("orders", "running")) {
+    try (ShardedConsumer consumer = repeatRequest(() -> shortTimeoutClient.joinConsumer("orders", "running"))) {
       assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
       assertThat(consumer.poll(TestCluster.TIMEOUT)).hasSize(1);
       pauseNodes(SECOND_MAJORITY);
+      waitUntilAvailable("orders:0");
 
       assertThatThrownBy(consumer::checkpoint).isInstanceOf(TidemarkException.class);
       assertThatThrownBy(consumer::checkpoint).hasMessageContaining("has accepted no checkpoint since its outage");
@@ -171,15 +173,20 @@ class UnavailablePartitionIT {
   }
 
   private static PartitionedReader openConsumer(String name) {
-    return repeatOpening(
+    return repeatRequest(
         () -> shortTimeoutClient.openPartitionedConsumer("orders", ReadOptions.fromCheckpoint(name).follow(true)));
   }
 
-  /** Repeats the opening while the available partition misses the short timeout. */
-  private static PartitionedReader repeatOpening(Supplier<PartitionedReader> open) {
+  /** Waits for an election that a pause has caused, which would otherwise count against the next short timeout. */
+  private static void waitUntilAvailable(String logName) {
+    repeatRequest(() -> shortTimeoutClient.getAdmin().listConsumers(logName));
+  }
+
+  /** Repeats {@code request} while an available partition misses the short timeout. */
+  private static <T> T repeatRequest(Supplier<T> request) {
     for (long startNanos = System.nanoTime();;) {
       try {
-        return open.get();
+        return request.get();
       } catch (TidemarkException e) {
         assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).as(e.getMessage()).isLessThan(TestCluster.TIMEOUT);
       }
