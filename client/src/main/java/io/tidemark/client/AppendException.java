@@ -4,8 +4,8 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 
 /**
- * A record was not acknowledged. Unless its {@link AppendCondition} was refused, its session sends no later record;
- * open a new session to continue.
+ * A record was not acknowledged. Unless its {@link AppendCondition} was refused, or {@code append} itself has thrown
+ * this, its session sends no later record; open a new session to continue.
  */
 public final class AppendException extends TidemarkException {
   /** Creates an exception whose {@code code} is {@link ErrorCode#OUTCOME_UNKNOWN} if the record may be stored. */

@@ -20,7 +20,9 @@ import org.jspecify.annotations.Nullable;
  * <p>
  * Each {@code append} copies the record and returns the future of its offset, which completes once a majority has
  * flushed it. Futures complete in order, on the client's event loop. {@code append} blocks while the buffer is
- * full, except in a callback on that loop.
+ * full, except in a callback on that loop. An overloaded log slows the session down to its fair share, and does not end
+ * it. If {@link ClientOptions.Builder#overloadTimeout} is set, a call that has blocked for that long throws
+ * {@link AppendException} instead of accepting the record, and the session remains usable.
  *
  * <p>
  * A future fails with {@link AppendException}. From then on the session sends nothing, and later records fail too, so

@@ -8,8 +8,6 @@ import io.tidemark.transport.Credentials;
 import io.tidemark.transport.Network;
 import io.tidemark.transport.tls.TlsContext;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +26,6 @@ public final class ClientOptions {
   private final Duration requestTimeout;
   private final Duration appendTimeout;
   private final Duration overloadTimeout;
-  private final boolean failsOnSustainedOverload;
   private final int appendBufferBytes;
   private final int batchBytes;
   private final int batchesInFlight;
@@ -45,10 +42,7 @@ public final class ClientOptions {
     actor = builder.actor;
     requestTimeout = builder.requestTimeout;
     appendTimeout = builder.appendTimeout;
-    // The last tenth is for the answers to the batches that the leader already has.
-    overloadTimeout =
-        Collections.min(List.of(builder.overloadTimeout, appendTimeout.minus(appendTimeout.dividedBy(10))));
-    failsOnSustainedOverload = builder.failsOnSustainedOverload;
+    overloadTimeout = builder.overloadTimeout;
     appendBufferBytes = builder.appendBufferBytes;
     batchBytes = builder.batchBytes;
     batchesInFlight = builder.batchesInFlight;
@@ -100,11 +94,6 @@ public final class ClientOptions {
     return overloadTimeout;
   }
 
-  /** Returns whether neither {@link Builder#overloadTimeout} nor {@link Builder#appendTimeout} was set. */
-  public boolean failsOnSustainedOverload() {
-    return failsOnSustainedOverload;
-  }
-
   /** See {@link Builder#appendBufferBytes}. */
   public int getAppendBufferBytes() {
     return appendBufferBytes;
@@ -153,7 +142,6 @@ public final class ClientOptions {
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration appendTimeout = Duration.ofSeconds(30);
     private Duration overloadTimeout = MAX_TIMEOUT;
-    private boolean failsOnSustainedOverload = true;
     private int appendBufferBytes = 32 << 20;
     private int batchBytes = 512 << 10;
     private boolean waitsForQuota = true;
@@ -207,40 +195,37 @@ public final class ClientOptions {
       return this;
     }
 
-    /** Sets how long a record may stay unacknowledged before its session fails. Default: 30 s. */
+    /** Sets how long a session may wait for its next acknowledgement before it fails. Default: 30 s. */
     public Builder appendTimeout(Duration value) {
       appendTimeout = checkTimeout("appendTimeout", value);
-      failsOnSustainedOverload = false;
       return this;
     }
 
     /**
-     * Sets how long a record may wait for an overloaded log before its session fails with {@code OVERLOADED}. Default,
-     * and at most: nine tenths of {@link #appendTimeout}. If neither is set, a session whose backlog keeps growing
-     * fails after about 4 s.
+     * Sets how long {@code append} may block before it throws {@code OVERLOADED}, which leaves the session usable. The
+     * buffer then also admits only what the session's share of the log commits in this time. Default: no limit.
      */
     public Builder overloadTimeout(Duration value) {
       overloadTimeout = checkTimeout("overloadTimeout", value);
-      failsOnSustainedOverload = false;
       return this;
     }
 
     /**
-     * Sets whether {@link #appendTimeout} and {@link #overloadTimeout} start again while a node delays the session for
-     * its user's quota. If so, a quota slows the session down and never fails it. Default: true.
+     * Sets whether {@link #appendTimeout} starts again while a node delays the session for its user's quota. If so, a
+     * quota slows the session down and never fails it. Default: true.
      */
     public Builder waitForQuota(boolean value) {
       waitsForQuota = value;
       return this;
     }
 
-    /** Sets the unacknowledged bytes per session at which {@code append} blocks. Default: 32 MiB. */
+    /** Sets the most unacknowledged bytes per session; {@code append} blocks beyond. Default: 32 MiB. */
     public Builder appendBufferBytes(int value) {
       appendBufferBytes = checkRange("appendBufferBytes", value, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES);
       return this;
     }
 
-    /** Sets the size at which a batch is full. A larger record is a batch of its own. Default: 512 KiB. */
+    /** Sets the largest size of a full batch. A larger record is a batch of its own. Default: 512 KiB. */
     public Builder batchBytes(int value) {
       batchBytes = checkRange("batchBytes", value, 1, Limits.MAX_RECORD_BYTES);
       return this;

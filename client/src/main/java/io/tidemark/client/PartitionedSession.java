@@ -1,6 +1,7 @@
 package io.tidemark.client;
 
 import io.tidemark.client.internal.AsyncSession;
+import io.tidemark.client.internal.BufferWait;
 import io.tidemark.client.internal.ConcurrentCalls;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.client.internal.PartitionWriter;
@@ -202,13 +203,16 @@ public final class PartitionedSession implements AutoCloseable {
 
   private synchronized void awaitCapacity() {
     try {
-      while (rejection == null && bufferedBytes >= client.async.getOptions().getAppendBufferBytes()
-          && !client.async.getEventLoop().inEventLoop()) {
-        wait();
+      if (isBufferFull() && !client.async.getEventLoop().inEventLoop()) {
+        BufferWait.awaitCapacity(this, this::isBufferFull, client.async.getOptions().getOverloadTimeout());
       }
     } catch (InterruptedException e) {
       throw BlockingClient.restoreInterrupt(e);
     }
+  }
+
+  private boolean isBufferFull() {
+    return rejection == null && bufferedBytes >= client.async.getOptions().getAppendBufferBytes();
   }
 
   private synchronized void releaseCapacity(long sizeBytes, @Nullable Throwable error) {

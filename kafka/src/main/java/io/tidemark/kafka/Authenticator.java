@@ -45,7 +45,12 @@ final class Authenticator {
   Authenticator(ConnectionGate security, Connection socket) {
     this.security = security;
     this.socket = socket;
-    slot = security.getConnectionLimiter().openSlot(socket.getEventLoop(), socket::close);
+    slot = security.getConnectionLimiter().openSlot(ConnectionLimiter.ListenerKind.BINARY, socket.getEventLoop(),
+        socket::close);
+  }
+
+  void requestHandshake(Runnable startHandshake) {
+    slot.requestHandshake(startHandshake);
   }
 
   /** Returns whether frames must stay small. */

@@ -77,6 +77,11 @@ final class KafkaConnection implements RawFrameListener {
   }
 
   @Override
+  public void onTlsRequested(Runnable startHandshake) {
+    authenticator.requestHandshake(startHandshake);
+  }
+
+  @Override
   public int getMaxFrameBytes() {
     return authenticator.isRestricted() ? MAX_UNAUTHENTICATED_FRAME_BYTES : MAX_FRAME_BYTES;
   }

@@ -40,7 +40,7 @@ public final class Limits {
   /** The same for a session that was opened before the log had format 3. */
   public static final int FORMAT_2_SESSION_WINDOW_BATCHES = 8;
 
-  /** The window of a session in an overloaded log: one batch commits while the next waits for its turn. */
+  /** The batches of a session that an overloaded leader keeps queued for any time, so that it misses no turn. */
   public static final int MIN_SESSION_WINDOW_BATCHES = 2;
 
   /** The most credit that a subscription can hold; a replica discards any beyond it. */

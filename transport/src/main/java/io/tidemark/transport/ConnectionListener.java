@@ -39,6 +39,11 @@ public interface ConnectionListener {
     return null;
   }
 
+  /** Called once if an accepted connection asks for TLS. Any thread may run {@code startHandshake}, now or later. */
+  default void onTlsRequested(Runnable startHandshake) {
+    startHandshake.run();
+  }
+
   /** Called once, before any message, when an outgoing connection is established. */
   default void onConnected(Connection connection) {}
 

@@ -35,8 +35,10 @@ final class AppendBuffer {
   private int previousBatchBytes;
   /** The size from which the first batch is sent although it could take more records. */
   private long minSendBytes;
+  private int fullBatchBytes;
   /** Includes the batches that were taken and not yet released. */
   private long bufferedBytes;
+  private long maxBufferedBytes;
   private @Nullable AppendException rejection;
   private CompletableFuture<Response> lastCompletion = CompletableFuture.completedFuture(Response.DONE);
 
@@ -131,6 +133,16 @@ final class AppendBuffer {
     minSendBytes = sizeBytes;
   }
 
+  /**
+   * Adapts the buffer to the session's credit.
+   *
+   * @param committableBytes what the session can expect to be committed in time
+   */
+  synchronized void setLimits(int newFullBatchBytes, long committableBytes) {
+    fullBatchBytes = newFullBatchBytes;
+    maxBufferedBytes = Math.min(committableBytes, context.options.getAppendBufferBytes());
+  }
+
   /** Removes the first batch if it is ready to send. */
   synchronized @Nullable PendingBatch pollBatch() {
     if (batches.isEmpty() || batches.size() == 1 && batches.getFirst().getSize() < minSendBytes) {
@@ -166,27 +178,23 @@ final class AppendBuffer {
     return lastCompletion;
   }
 
-  synchronized long getBufferedBytes() {
-    return bufferedBytes;
-  }
-
   synchronized boolean isFull() {
-    return rejection == null && bufferedBytes >= context.options.getAppendBufferBytes();
+    return rejection == null && bufferedBytes >= maxBufferedBytes;
   }
 
   synchronized void awaitCapacity() throws InterruptedException {
-    while (isFull()) {
-      wait();
+    if (isFull()) {
+      BufferWait.awaitCapacity(this, this::isFull, context.options.getOverloadTimeout());
     }
   }
 
   private PendingBatch selectBatch(int recordBytes, boolean hasNumbers, boolean hasCondition) {
-    int batchBytes = context.options.getBatchBytes();
     PendingBatch last = batches.peekLast();
-    if (last != null && last.getSize() + recordBytes <= batchBytes && last.canAddRecords(hasNumbers, hasCondition)) {
+    if (last != null && last.getSize() + recordBytes <= fullBatchBytes
+        && last.canAddRecords(hasNumbers, hasCondition)) {
       return last;
     }
-    int expectedBytes = last != null ? batchBytes : Math.min(previousBatchBytes, batchBytes);
+    int expectedBytes = last != null ? fullBatchBytes : Math.min(previousBatchBytes, fullBatchBytes);
     if (last != null && !last.canAddRecords(hasNumbers, hasCondition)) {
       expectedBytes = last.getSize();
     }

@@ -1,7 +1,6 @@
 package io.tidemark.client.internal;
 
 import io.tidemark.client.AppendException;
-import io.tidemark.client.ClientOptions;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Response;
@@ -87,12 +86,12 @@ public final class AsyncSession {
     return location.logId();
   }
 
-  /** Returns whether the unacknowledged records have reached {@link ClientOptions#getAppendBufferBytes}. */
+  /** Returns whether the unacknowledged records fill the buffer, which shrinks while the log is overloaded. */
   public boolean isBufferFull() {
     return buffer.isFull();
   }
 
-  /** Blocks while the buffer is full. Never call it on the event loop. */
+  /** Blocks while the buffer is full, at most for {@code overloadTimeout}. Never call it on the event loop. */
   public void awaitCapacity() throws InterruptedException {
     buffer.awaitCapacity();
   }

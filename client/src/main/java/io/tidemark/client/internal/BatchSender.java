@@ -13,7 +13,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       ErrorCode.SESSION_FENCED, ErrorCode.UNKNOWN_LOG, ErrorCode.INVALID_ARGUMENT, ErrorCode.MALFORMED_REQUEST,
       ErrorCode.UNREACHABLE, ErrorCode.ACCESS_DENIED, ErrorCode.UNAUTHENTICATED, ErrorCode.UNSUPPORTED_VERSION);
 
-  private static final long MIN_THROTTLE_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
+  /** A node repeats its notices of a quota twice in this time. */
+  private static final long THROTTLE_NANOS = Duration.ofSeconds(1).toNanos();
+  /** The buffer admits what the session's share commits in this part of the timeout, since the share can shrink. */
+  private static final int ADMISSION_DIVISOR = 4;
 
   private final ClientContext context;
   private final Response.LogLocation location;
@@ -41,7 +43,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private final AppendBuffer buffer;
   private final Deque<PendingBatch> window = new ArrayDeque<>();
   private final SendWindow sendWindow;
-  private final OverloadDetector overloadDetector;
+  private final long maxBacklogNanos;
   private final Backoff backoff;
   private final Timer retryTimer;
   private final Timer timeoutTimer;
@@ -51,10 +53,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private long failedSequence = Long.MAX_VALUE;
   private long progressFrameCount;
   private long acknowledgementNanos;
-  private long overloadNanos;
   /** When a node last said that it delays a batch for the user's quota. */
   private long throttleNanos;
-  private String overloadReason = "";
   private volatile long lastNumber;
 
   BatchSender(ClientContext context, Response.LogLocation location, SessionResponse.SessionOpened opened) {
@@ -64,8 +64,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     sessionToken = opened.sessionToken();
     lastNumber = opened.lastNumber();
     // These start too far in the past to count as recent.
-    acknowledgementNanos = context.loop.getNanoTime() - context.options.getAppendTimeout().toNanos();
-    overloadNanos = acknowledgementNanos;
+    acknowledgementNanos = context.loop.getNanoTime() - context.options.getAppendTimeout().toNanos() - THROTTLE_NANOS;
     throttleNanos = acknowledgementNanos;
     sendWindow = new SendWindow(context.options, opened.getWindowBatches());
     route = context.getRoute(location);
@@ -74,7 +73,9 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     timeoutTimer = new Timer(context.loop, this::checkTimeout);
     Runnable sendTask = this::advance;
     buffer = new AppendBuffer(context, opened, () -> context.appendPacer.submitSend(location.logId(), sendTask));
-    overloadDetector = new OverloadDetector(buffer, context.options.getOverloadTimeout());
+    buffer.setLimits(sendWindow.getFullBatchBytes(), Long.MAX_VALUE);
+    maxBacklogNanos = Math.min(context.options.getAppendTimeout().toNanos() / ADMISSION_DIVISOR,
+        context.options.getOverloadTimeout().toNanos());
   }
 
   AppendBuffer getBuffer() {
@@ -98,6 +99,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   @Override
   public void onLeaderChanged() {
     window.forEach(PendingBatch::cancelAttempt);
+    sendWindow.onLeaderChanged();
     if (route.getSessionTarget() != null && !route.getSessionTarget().equals(target)) {
       retryTimer.cancel();
     }
@@ -134,12 +136,13 @@ final class BatchSender implements Operation, LogRoute.Watcher {
 
   private void sendBatches(NodeInfo leader) {
     target = leader;
-    int maxBatchCount = sendWindow.getMaxBatchCount();
+    long unansweredBytes = 0;
     for (PendingBatch batch : window) {
       if (batch.attempt == null && !batch.isAcknowledged() && batch.sequence < failedSequence
-          && batch.sequence - window.getFirst().sequence < maxBatchCount) {
+          && sendWindow.hasCredit(unansweredBytes)) {
         sendBatch(batch, leader);
       }
+      unansweredBytes += batch.isAcknowledged() ? 0 : batch.getSize();
     }
     while (failure == null && !sendWindow.isFull()) {
       PendingBatch batch = buffer.pollBatch();
@@ -173,6 +176,10 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   private void handleResponse(PendingBatch batch, NodeInfo node, Response response) {
     batch.attempt = null;
     if (response instanceof SessionResponse.Appended appended) {
+      // Further batches of a throttled session would only wait in the node's memory.
+      if (appended.creditBytes() > 0 && context.loop.getNanoTime() - throttleNanos >= THROTTLE_NANOS) {
+        sendWindow.setCredit(appended.creditBytes());
+      }
       acknowledgeBatch(batch, appended.baseOffset());
     } else if (response instanceof SessionResponse.PartlyAppended partial) {
       batch.refusals = partial.refusals();
@@ -182,7 +189,7 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       batch.mayBeStored = answer.code() != ErrorCode.SESSION_FENCED
           && (batch.mayBeStored || !REFUSALS.contains(answer.code()));
       if (answer.code() == ErrorCode.OVERLOADED) {
-        handleOverload(answer);
+        sendWindow.onRefused();
       }
       if (Failures.isTransient(answer)) {
         retryTimer.scheduleIfIdle(backoff.nextDelayNanos());
@@ -199,60 +206,26 @@ final class BatchSender implements Operation, LogRoute.Watcher {
     progressFrameCount = context.connections.getFrameCount();
     backoff.reset();
     route.countAcknowledgement();
-    sendWindow.onAcknowledged();
-    long nowNanos = context.loop.getNanoTime();
-    overloadDetector.recordAcknowledgement(batch, getSilenceNanos(nowNanos), nowNanos);
-    acknowledgementNanos = nowNanos;
-    checkOverload(nowNanos);
+    acknowledgementNanos = context.loop.getNanoTime();
+    sendWindow.onAcknowledged(batch.getSize(), batch.sendNanos, acknowledgementNanos);
+    buffer.setLimits(sendWindow.getFullBatchBytes(), sendWindow.estimateCommittedBytes(maxBacklogNanos));
   }
 
-  private long getSilenceNanos(long nowNanos) {
-    return Math.min(nowNanos - acknowledgementNanos, nowNanos - window.getFirst().creationNanos);
-  }
-
-  private void handleOverload(Failure refusal) {
-    // The refusals of batches that were sent together count once.
-    if (!retryTimer.isScheduled()) {
-      sendWindow.onOverloaded();
-    }
-    overloadNanos = context.loop.getNanoTime();
-    overloadReason = refusal.message();
-    overloadDetector.recordRefusal(getSilenceNanos(overloadNanos), overloadNanos);
-    checkOverload(overloadNanos);
-  }
-
-  /** Further batches would only wait in the node's memory. The notices for one window count once. */
   private void handleThrottleNotice() {
-    long nowNanos = context.loop.getNanoTime();
-    if (nowNanos - throttleNanos >= MIN_THROTTLE_INTERVAL_NANOS) {
-      throttleNanos = nowNanos;
-      sendWindow.onOverloaded();
-    }
+    throttleNanos = context.loop.getNanoTime();
+    sendWindow.setCredit(SendWindow.INITIAL_CREDIT_BYTES);
   }
 
-  /** Returns the time from which the timeouts of {@code batch} count. */
+  /**
+   * Returns the time from which the timeout of {@code batch} counts. It starts again with each acknowledgement, so a
+   * log that keeps committing the session's share never ends the session.
+   */
   private long getWaitStartNanos(PendingBatch batch) {
-    return context.options.waitsForQuota() && throttleNanos - batch.creationNanos > 0
-        ? throttleNanos
-        : batch.creationNanos;
-  }
-
-  private void checkOverload(long nowNanos) {
-    Duration timeout = context.options.getOverloadTimeout();
-    long waitNanos = nowNanos - getWaitStartNanos(window.getFirst());
-    if (nowNanos - overloadNanos < context.options.getAppendTimeout().toNanos() && waitNanos >= timeout.toNanos()) {
-      failUnsentBatches("the node had no capacity within " + Units.formatDuration(timeout));
-    } else if (overloadDetector.isSustained(waitNanos) && context.options.failsOnSustainedOverload()) {
-      failUnsentBatches("the session keeps exceeding its share, and sets no overloadTimeout to wait for");
+    if (!context.options.waitsForQuota() && throttleNanos - batch.creationNanos > 0) {
+      return batch.creationNanos;
     }
-  }
-
-  /** Fails the batches that the leader does not have. The others get their answers, so no outcome is unknown. */
-  private void failUnsentBatches(String problem) {
-    window.stream().filter(batch -> batch.attempt == null && !batch.isAcknowledged()).findFirst()
-        .or(() -> Optional.ofNullable(buffer.peekBatch()))
-        .ifPresent(batch -> recordFailure(batch.sequence, Failure.of(ErrorCode.OVERLOADED,
-            LogRoute.describeLog(location) + ": " + problem + " (" + overloadReason + "); retry later")));
+    return batch.creationNanos
+        + Math.max(0, Math.max(acknowledgementNanos - batch.creationNanos, throttleNanos - batch.creationNanos));
   }
 
   private void recordFailure(long sequence, Failure reason) {
@@ -319,11 +292,8 @@ final class BatchSender implements Operation, LogRoute.Watcher {
       return Failure.of(ErrorCode.OVERLOADED, subject + ": the user's quota delayed the session for more than "
           + Units.formatDuration(timeout) + "; lower its rate, or set waitForQuota");
     }
-    return context.loop.getNanoTime() - acknowledgementNanos < timeout.toNanos() / 10
-        ? Failure.of(ErrorCode.OVERLOADED, subject + ": the session's earlier records took longer than "
-            + Units.formatDuration(timeout) + "; lower its rate, or raise appendTimeout")
-        : context.createTimeoutFailure(subject, timeout, progressFrameCount, route.getLastProblem(),
-            route.isOverloaded());
+    return context.createTimeoutFailure(subject, timeout, progressFrameCount, route.getLastProblem(),
+        route.isOverloaded());
   }
 
   private void failAllBatches(Failure reason) {

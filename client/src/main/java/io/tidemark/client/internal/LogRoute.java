@@ -37,6 +37,8 @@ final class LogRoute {
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   /** A replica answers as soon as it has news. Shorter waits would add load to logs that are slow because of load. */
   private static final int PROBE_WAIT_MILLIS = 1_000;
+  private static final int LOW_BUDGET_PROBE_WAIT_MILLIS = 3_000;
+  private static final int MAX_LOW_BUDGET_PROBES = 2;
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(5);
   /**
    * Opening connections during a failover would delay appends; this many amortize them. See
@@ -65,6 +67,7 @@ final class LogRoute {
   private final Set<Address> denyingAddresses = new HashSet<>();
   private final Timer probeTimer;
   private final Backoff backoff;
+  private final ProbeBudget probeBudget;
   private Response.LogLocation location;
   private @Nullable NodeInfo leader;
   /** While {@code leader} is null, a follower that reaches the leader and forwards the requests of sessions. */
@@ -78,18 +81,25 @@ final class LogRoute {
   /** The leader of {@code term}, even if it has failed since. */
   private int lastLeaderId;
   private long lastRefreshNanos;
+  /** When the leader was last known and not overdue, or the present work began. */
+  private long lastAnsweredNanos;
   private long acknowledgedBatchCount;
   private boolean refreshing;
   /** False until a replica has answered after the loss of a leader. That answer is immediate, and gives the reason. */
   private boolean hasReport;
   private String lastProblem = "";
   private boolean overloaded;
+  /** The highest commit offset that a replica has reported, and when; and whether this leader has moved it. */
+  private long commitOffset;
+  private long commitNanos;
+  private boolean isCommitting;
 
   LogRoute(ClientContext context, Response.LogLocation location) {
     this.context = context;
     this.location = location;
     probeTimer = new Timer(context.loop, this::checkLeader);
     backoff = new Backoff(context.random);
+    probeBudget = new ProbeBudget(context.loop.getNanoTime());
     lastRefreshNanos = context.loop.getNanoTime();
   }
 
@@ -127,9 +137,13 @@ final class LogRoute {
     return leader != null ? leader : forwarder;
   }
 
-  /** Returns whether the present leader was the last to fail a request, and did so with {@code OVERLOADED}. */
+  /**
+   * Returns whether the present leader was the last to fail a request, and did so with {@code OVERLOADED}; or whether
+   * it answers, and its replicas report that it commits other records.
+   */
   boolean isOverloaded() {
-    return overloaded && leader != null;
+    return leader != null && (overloaded || isCommitting && !isLeaderSuspected()
+        && context.loop.getNanoTime() - commitNanos < REFRESH_TIMEOUT.toNanos());
   }
 
   /** Returns the latest reason why no leader is known, or an empty string. */
@@ -164,6 +178,7 @@ final class LogRoute {
 
   void addWatcher(Watcher watcher) {
     if (watchers.add(watcher) && !probeTimer.isScheduled()) {
+      lastAnsweredNanos = context.loop.getNanoTime();
       if (leader == null) {
         // Usually one replica's answer is enough, which saves the connections to the others.
         Stream.concat(findReplica(location.leaderId()).stream(), context.copyShuffled(location.replicas()).stream())
@@ -268,13 +283,28 @@ final class LogRoute {
     }
     long nowNanos = context.loop.getNanoTime();
     if (leader == null || isOverdue(leader, nowNanos)) {
-      streamPossibleSuccessors().forEach(this::probeReplica);
+      probeWithinBudget(nowNanos);
     } else {
       backoff.reset();
       lastRefreshNanos = nowNanos;
+      lastAnsweredNanos = nowNanos;
     }
-    refreshLocation();
+    // A lookup waits for a quarter of the outage so far.
+    if (nowNanos - lastRefreshNanos >= Math.min((nowNanos - lastAnsweredNanos) / 4, REFRESH_TIMEOUT.toNanos())) {
+      refreshLocation();
+    }
     probeTimer.scheduleIfIdle(leader == null ? backoff.nextDelayNanos() : PROBE_INTERVAL_NANOS);
+  }
+
+  /** Every replica that reaches a majority learns the next leader, so a low budget asks only a few. */
+  private void probeWithinBudget(long nowNanos) {
+    for (NodeInfo node : context.copyShuffled(streamPossibleSuccessors().toList())) {
+      int maxOpenCount = context.connections.isSuspected(node.address()) ? 1 : MAX_LOW_BUDGET_PROBES;
+      if (!probedNodeIds.contains(node.nodeId())
+          && (!probeBudget.isLow(nowNanos) || probedNodeIds.size() < maxOpenCount) && probeBudget.trySpend(nowNanos)) {
+        probeReplica(node);
+      }
+    }
   }
 
   private boolean isOverdue(NodeInfo node, long nowNanos) {
@@ -288,7 +318,9 @@ final class LogRoute {
     if (!probedNodeIds.add(node.nodeId())) {
       return;
     }
-    var request = new ReplicaRequest.DescribeReplica(location.logId(), term, hasReport ? PROBE_WAIT_MILLIS : 0,
+    boolean isBudgetLow = probeBudget.isLow(context.loop.getNanoTime());
+    int waitMillis = isBudgetLow ? LOW_BUDGET_PROBE_WAIT_MILLIS : PROBE_WAIT_MILLIS;
+    var request = new ReplicaRequest.DescribeReplica(location.logId(), term, hasReport ? waitMillis : 0,
         findReplica(lastLeaderId).filter(last -> context.connections.isSuspected(last.address())).map(NodeInfo::nodeId)
             .orElse(0));
     context.connections.send(node.address(), node.nodeId(), request, List.of(),
@@ -311,7 +343,8 @@ final class LogRoute {
           } else if (lastProblem.isEmpty()) {
             lastProblem = Failures.toFailure(response).message();
           }
-        }).setTimeout(REFRESH_TIMEOUT.toNanos());
+        }).setTimeout(REFRESH_TIMEOUT.toNanos())
+        .setQuietNanos(isBudgetLow ? TimeUnit.MILLISECONDS.toNanos(request.maxWaitMillis()) : 0);
   }
 
   /** A follower forwards on the connection on which it was told that its leader is unreachable. */
@@ -326,6 +359,11 @@ final class LogRoute {
 
   private void handleReport(ReplicaStatus status) {
     hasReport = true;
+    if (status.commitOffset() > commitOffset) {
+      isCommitting = leader != null && status.term() == term;
+      commitOffset = status.commitOffset();
+      commitNanos = context.loop.getNanoTime();
+    }
     if (!status.waitingFor().isEmpty()) {
       lastProblem = "node " + status.nodeId() + ": " + status.waitingFor();
     }

@@ -123,7 +123,8 @@ class AsyncClientTest {
     cluster.takeRequest(1100).answer(new Response.LogLocation(8, "orders", ScriptedCluster.NODES, 2));
     cluster.electLeader(2);
 
-    assertThat(((LogRequest) cluster.takeRequest(100).message()).logId()).isEqualTo(LOCATION.logId());
+    assertThat(cluster.takeLogRequests(1100)).extracting(request -> ((LogRequest) request.message()).logId())
+        .containsExactly(LOCATION.logId());
   }
 
   @Test

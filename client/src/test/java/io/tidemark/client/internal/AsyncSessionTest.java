@@ -20,6 +20,7 @@ import io.tidemark.protocol.model.NumberRange;
 import io.tidemark.protocol.model.SequenceRanges;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordDigests;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +36,7 @@ class AsyncSessionTest {
   private final ScriptedCluster cluster = new ScriptedCluster();
   private final AsyncClient client = cluster
       .connectClient(ClientOptions.builder().batchesInFlight(2).batchBytes(1024).appendBufferBytes(16 << 10).build());
-  private final AsyncSession session = openSession();
+  private final AsyncSession session = openSession(client);
 
   @AfterEach
   void closeCluster() {
@@ -152,7 +153,11 @@ class AsyncSessionTest {
     second.refuse(ErrorCode.SEQUENCE_GAP);
 
     assertThat(cluster.takeRequests(9)).isEmpty();
-    assertThat(cluster.takeRequests(16)).extracting(AsyncSessionTest::getSequence).containsExactly(0L, 1L);
+    Request resent = cluster.takeRequest(16);
+    assertThat(getSequence(resent)).isZero();
+    assertThat(cluster.takeRequests(100)).isEmpty();
+    resent.answer(new SessionResponse.Appended(0).withCredit(1 << 20));
+    assertThat(cluster.takeRequests(0)).extracting(AsyncSessionTest::getSequence).containsExactly(1L);
   }
 
   @ParameterizedTest
@@ -280,6 +285,36 @@ class AsyncSessionTest {
   }
 
   @Test
+  void failsOnlyTheBlockedCallAfterTheOverloadTimeout() throws InterruptedException {
+    AsyncSession limited = openSession(cluster.connectClient(
+        ClientOptions.builder().appendBufferBytes(1 << 10).overloadTimeout(Duration.ofMillis(10)).build()));
+    CompletableFuture<Long> admitted = limited.append(null, new byte[MAX_RECORD_BYTES]);
+    assertThatThrownBy(limited::awaitCapacity).isInstanceOf(AppendException.class)
+        .hasMessageContaining("overloadTimeout=10ms");
+
+    cluster.takeRequest(1000).answer(new SessionResponse.Appended(7));
+    limited.awaitCapacity();
+    assertThat(admitted).isCompletedWithValue(7L);
+    assertThat(limited.hasEnded()).isFalse();
+  }
+
+  @Test
+  void outlastsTheTimeoutWhileBatchesAreAcknowledgedAndAdmitsLessMeanwhile() {
+    AsyncSession slow = openSession(cluster.connectClient(ClientOptions.builder().batchBytes(1024).build()));
+    List<CompletableFuture<Long>> offsets =
+        IntStream.range(0, 60).mapToObj(unused -> slow.append(null, new byte[900])).toList();
+    assertThat(slow.isBufferFull()).isFalse();
+
+    for (int step = 0; step < 5; step++) {
+      List<Request> requests = cluster.takeLogRequests(0);
+      cluster.loop.advanceMillis(TIMEOUT.toMillis() / 2);
+      requests.forEach(request -> request.answer(new SessionResponse.Appended(getSequence(request)).withCredit(1)));
+      assertThat(slow.isBufferFull()).isTrue();
+    }
+    assertThat(offsets).noneMatch(CompletableFuture::isCompletedExceptionally).anyMatch(CompletableFuture::isDone);
+  }
+
+  @Test
   void closesOnlyAfterItsRecordsAreAcknowledgedEvenIfTheirFuturesWereCancelled() {
     appendRecord(1).cancel(false);
     CompletableFuture<Response> closed = session.close();
@@ -303,8 +338,8 @@ class AsyncSessionTest {
     assertThat(cluster.loop.getTaskCount()).isZero();
   }
 
-  private AsyncSession openSession() {
-    CompletableFuture<AsyncSession> opened = client.openSession(LOCATION, "outbox", TIMEOUT);
+  private AsyncSession openSession(AsyncClient owner) {
+    CompletableFuture<AsyncSession> opened = owner.openSession(LOCATION, "outbox", TIMEOUT);
     cluster.takeRequest(0)
         .answer(new SessionResponse.SessionOpened(3, 40, MAX_RECORD_BYTES, SequenceRanges.EMPTY, 0, false, 0));
     return opened.join();

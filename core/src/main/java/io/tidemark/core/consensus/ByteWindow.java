@@ -10,6 +10,7 @@ final class ByteWindow {
   private final Deque<Span> spans = new ArrayDeque<>();
   private long sizeBytes;
   private long confirmedBytes;
+  private long confirmedBytesAtReset;
 
   long getSizeBytes() {
     return sizeBytes;
@@ -17,6 +18,18 @@ final class ByteWindow {
 
   long getConfirmedBytes() {
     return confirmedBytes;
+  }
+
+  /** Returns the bytes that were confirmed since the last {@link #reset}. */
+  long getRecentlyConfirmedBytes() {
+    return confirmedBytes - confirmedBytesAtReset;
+  }
+
+  /** Forgets all spans. They may be lost, so they say nothing about the link. */
+  void reset() {
+    spans.clear();
+    sizeBytes = 0;
+    confirmedBytesAtReset = confirmedBytes;
   }
 
   /** The window must not be empty. */

@@ -43,10 +43,14 @@ final class CongestionDetector {
   private long sampleStartBytes;
   /** The rate of direct sends in the last sample that ended without a backlog, or 0 since the last congestion. */
   private double carriedBytesPerNano;
+  private long deliveryStartNanos;
+  private long deliveryStartBytes;
+  private long deliveredBytesPerLatency;
 
   CongestionDetector(ConsensusContext context) {
     this.context = context;
     sampleStartNanos = context.getNanoTime();
+    deliveryStartNanos = sampleStartNanos;
   }
 
   boolean isCongested() {
@@ -58,9 +62,18 @@ final class CongestionDetector {
     return backlogged || (!congested && backoffNanos > 0 && nowNanos - lastChangeNanos < MAX_BURST_NANOS);
   }
 
+  long getBaseRoundTripNanos() {
+    return baseRoundTripNanos;
+  }
+
   /** Returns the longest time from a message to its confirmation that shows no queue. */
   long getTargetLatencyNanos() {
     return 2 * baseRoundTripNanos + MAX_QUEUE_DELAY_NANOS;
+  }
+
+  /** Returns what the follower has lately received, on all routes, in {@link #getTargetLatencyNanos}. */
+  long getDeliveredBytesPerLatency() {
+    return deliveredBytesPerLatency;
   }
 
   void recordSentRound(long round) {
@@ -82,6 +95,7 @@ final class CongestionDetector {
   /** Handles a report that has confirmed {@code confirmedBytes}, and left {@code unreceived}. */
   void recordReport(ByteWindow unreceived, long confirmedBytes) {
     long now = context.getNanoTime();
+    sampleDelivery(unreceived.getConfirmedBytes(), now);
     boolean wasBacklogged = backlogged;
     backlogged = !congested && unreceived.getSizeBytes() >= MIN_BACKLOG_BYTES
         && now - unreceived.getOldestSentNanos() > getTargetLatencyNanos();
@@ -109,6 +123,16 @@ final class CongestionDetector {
       lastChangeNanos = now;
       congested = true;
       backlogged = false;
+    }
+  }
+
+  private void sampleDelivery(long confirmedBytes, long nowNanos) {
+    long elapsedNanos = nowNanos - deliveryStartNanos;
+    if (elapsedNanos >= getTargetLatencyNanos()) {
+      deliveredBytesPerLatency =
+          (long) ((double) (confirmedBytes - deliveryStartBytes) * getTargetLatencyNanos() / elapsedNanos);
+      deliveryStartNanos = nowNanos;
+      deliveryStartBytes = confirmedBytes;
     }
   }
 

@@ -14,7 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class EntrySender {
   static final int MAX_MESSAGE_BYTES = 1 << 20;
-  static final int MAX_UNRECEIVED_BYTES = 8 << 20;
+  /** The bounds of the window of unreceived bytes. The upper one is below what a link between nodes queues. */
+  static final int MIN_WINDOW_BYTES = 8 << 20;
+  static final int MAX_WINDOW_BYTES = 48 << 20;
   /** Before format 4 a state checkpoint must fit one frame. A larger one waits for the end of the upgrade. */
   private static final int MAX_UNDIVIDED_STATE_BYTES = Limits.MAX_FRAME_BYTES - MAX_MESSAGE_BYTES;
 
@@ -46,6 +48,7 @@ final class EntrySender {
   private CheckpointTransfers.@Nullable Outgoing transfer;
   private long lastReadIndex;
   private long nextIndex;
+  private long windowBytes = MIN_WINDOW_BYTES;
   /** Set by the destination, or after a failed read. */
   private boolean paused;
   private boolean reading;
@@ -72,6 +75,11 @@ final class EntrySender {
     return !paused && !reading && transfer == null;
   }
 
+  /** Allows {@code neededBytes} to be unreceived, within the bounds of the window. */
+  void resizeWindow(long neededBytes) {
+    windowBytes = Math.clamp(neededBytes, MIN_WINDOW_BYTES, MAX_WINDOW_BYTES);
+  }
+
   void setPaused(boolean isPaused) {
     paused = isPaused;
   }
@@ -79,7 +87,7 @@ final class EntrySender {
   /** Continues at {@code index} with an empty window. The result of a read in progress is dropped. */
   void restartAt(long index) {
     nextIndex = index;
-    unreceived.confirmUpTo(Long.MAX_VALUE);
+    unreceived.reset();
   }
 
   /** Sends what the window and the destination allow. */
@@ -87,7 +95,7 @@ final class EntrySender {
     if (transfer != null) {
       continueTransfer(transfer);
     }
-    while (transfer == null && !paused && unreceived.getSizeBytes() < MAX_UNRECEIVED_BYTES
+    while (transfer == null && !paused && unreceived.getSizeBytes() < windowBytes
         && nextIndex <= destination.getLastSendableIndex()) {
       int maxBytes = destination.getNextRunBytes();
       if (maxBytes == 0) {

@@ -16,6 +16,9 @@ import java.util.List;
 final class Follower {
   /** Received bytes after which the leader's send window is reopened, even while the disk stalls. */
   private static final int REPORT_INTERVAL_BYTES = 1 << 20;
+  /** The same once the last report is {@link #SLOW_FLUSH_NANOS} old. The leader's smallest window is twice this. */
+  private static final int SLOW_FLUSH_REPORT_BYTES = 128 << 10;
+  private static final long SLOW_FLUSH_NANOS = 4_000_000;
 
   private final ConsensusContext context;
   private final ReplicaLog log;
@@ -30,6 +33,7 @@ final class Follower {
   private boolean reportedActive;
   private boolean reportedNoticeOptional;
   private long unreportedBytes;
+  private long lastReportNanos;
   private boolean reportRequired;
   private long readRound;
   private long reportedMembershipIndex;
@@ -48,6 +52,7 @@ final class Follower {
     term = log.getTerm();
     matched = log.getCommittedPrefix();
     nextChangeReportNanos = context.getNanoTime();
+    lastReportNanos = nextChangeReportNanos;
     reorderBuffer = new ReorderBuffer(context, this);
   }
 
@@ -218,15 +223,21 @@ final class Follower {
     LogPosition durable = getReportableDurable();
     boolean active = context.guard().isActive();
     if (reportRequired || durable.index() > reportedDurable.index() || active != reportedActive
-        || unreportedBytes >= REPORT_INTERVAL_BYTES || (reportedNoticeOptional && !commitNoticeOptional)) {
+        || isReceiptDue() || (reportedNoticeOptional && !commitNoticeOptional)) {
       context.outbox().send(leaderId,
           new ConsensusMessage.Progress(matched.index(), durable, readRound, commitNoticeOptional));
       reportedDurable = durable;
       reportedActive = active;
       reportedNoticeOptional = commitNoticeOptional;
       unreportedBytes = 0;
+      lastReportNanos = context.getNanoTime();
       reportRequired = false;
     }
+  }
+
+  private boolean isReceiptDue() {
+    return unreportedBytes >= REPORT_INTERVAL_BYTES
+        || unreportedBytes >= SLOW_FLUSH_REPORT_BYTES && context.getNanoTime() - lastReportNanos >= SLOW_FLUSH_NANOS;
   }
 
   /** A node that has yet to apply the entry which adds it also reports, so that the leader can show its progress. */

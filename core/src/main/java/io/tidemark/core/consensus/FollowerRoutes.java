@@ -9,6 +9,8 @@ import java.util.Map;
 /** What the leader has measured about the routes to one run of one follower. No safety rule depends on it. */
 final class FollowerRoutes {
   private static final long MIN_RESEND_TIMEOUT_NANOS = Duration.ofMillis(4).toNanos();
+  /** A queue that drains within this time costs less than sending its entries twice. */
+  private static final long MAX_DRAIN_NANOS = Duration.ofMillis(500).toNanos();
   private static final int SMOOTHING_DIVISOR = 16;
   private static final long INITIAL_DIRECT_WINDOW_BYTES = 512 << 10;
   private static final int CATCH_UP_AGE_DIVISOR = 200;
@@ -111,10 +113,6 @@ final class FollowerRoutes {
     sentIndex = index;
   }
 
-  long getUnreceivedBytes() {
-    return unreceived.getSizeBytes();
-  }
-
   boolean hasReceived(long index) {
     return receivedIndex >= index;
   }
@@ -159,6 +157,16 @@ final class FollowerRoutes {
   /** Returns whether a direct message could overtake a relayed one that the follower still needs. */
   boolean mayReorder() {
     return relayed || receivedIndex < lastRelayedIndex;
+  }
+
+  /**
+   * Returns whether entries are stuck on the direct link from before it was found congested, and a relay could supply
+   * them. They have no {@link Route.Transmission}, and so are never overdue.
+   */
+  boolean hasStrandedEntries(long nowNanos) {
+    return relayed && reachable && directLink.isCongested() && receivedIndex < lastUntrackedIndex
+        && unreceived.getSizeBytes() > 0
+        && nowNanos - unreceived.getOldestSentNanos() > directLink.getTargetLatencyNanos() + MAX_DRAIN_NANOS;
   }
 
   /** Returns whether the direct link has a queue, which may consist of the messages that showed its congestion. */
@@ -213,7 +221,7 @@ final class FollowerRoutes {
    * found to be congested before it has queued entries for seconds.
    */
   int getSlowStartRunBytes() {
-    long windowBytes = INITIAL_DIRECT_WINDOW_BYTES + unreceived.getConfirmedBytes();
+    long windowBytes = INITIAL_DIRECT_WINDOW_BYTES + unreceived.getRecentlyConfirmedBytes();
     return unreceived.getSizeBytes() < windowBytes ? (int) Math.min(windowBytes, EntrySender.MAX_MESSAGE_BYTES) : 0;
   }
 

@@ -35,6 +35,8 @@ public final class Leader {
   private final long termStartNanos;
 
   private long nextAnnouncementNanos;
+  private long commitWindowBytes;
+  private long quorumRoundTripNanos;
   /** Set once a membership in which this node is no voter is committed. */
   private boolean leaving;
 
@@ -85,6 +87,23 @@ public final class Leader {
 
   public LogTail getTail() {
     return log.getTail();
+  }
+
+  /** Returns the time in which a majority answers a heartbeat that meets no queue. */
+  public long getQuorumRoundTripNanos() {
+    return quorumRoundTripNanos;
+  }
+
+  /** Sets how many bytes of new entries may be on their way to a majority. */
+  public void setCommitWindowBytes(long sizeBytes) {
+    commitWindowBytes = sizeBytes;
+  }
+
+  /** Returns the last entry that a majority has received, whether or not it is flushed. */
+  public long findQuorumReceivedIndex() {
+    return Quorums.findReachedValue(log.getMembership(), voter -> voter == config.nodeId()
+        ? log.getTail().getIndex()
+        : Objects.requireNonNull(replicators.get(voter)).getReceivedIndex());
   }
 
   public long getNanoTime() {
@@ -315,9 +334,15 @@ public final class Leader {
   /** Sends entries, the commit point and due heartbeats, and answers the read requests that are confirmed. */
   void sendMessages() {
     boolean startsRound = rounds.startRoundIfDue();
+    if (startsRound) {
+      // A majority reaches the highest of the negated times.
+      quorumRoundTripNanos = -Quorums.findReachedValue(log.getMembership(), voter -> voter == config.nodeId()
+          ? 0
+          : -Objects.requireNonNull(replicators.get(voter)).getRoundTripNanos());
+    }
     planner.startTurn();
     for (Replicator replicator : replicators.values()) {
-      replicator.sendEntries();
+      replicator.sendEntries(commitWindowBytes);
       replicator.sendHeartbeat(rounds.getRound(), startsRound);
     }
     planner.finishTurn();

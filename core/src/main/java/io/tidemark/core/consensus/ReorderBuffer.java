@@ -41,7 +41,7 @@ final class ReorderBuffer {
     long messageBytes = Entry.sumSizes(entries);
     EarlyMessage duplicate = messagesByPreviousIndex.get(append.previous().index());
     ReplicationMemory memory = context.host().getReplicationMemory();
-    if ((duplicate == null || duplicate.sizeBytes() < messageBytes) && sizeBytes < EntrySender.MAX_UNRECEIVED_BYTES
+    if ((duplicate == null || duplicate.sizeBytes() < messageBytes) && sizeBytes < EntrySender.MAX_WINDOW_BYTES
         && memory.getUnflushedBytes() + messageBytes < memory.getLimitBytes() / 2) {
       Optional.ofNullable(duplicate).ifPresent(this::releaseMessage);
       entries.forEach(Entry::retain);

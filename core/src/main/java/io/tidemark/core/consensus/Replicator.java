@@ -106,8 +106,16 @@ final class Replicator implements EntrySender.Destination {
     return durable;
   }
 
+  long getReceivedIndex() {
+    return receivedIndex;
+  }
+
   boolean hasReceived(long index) {
     return receivedIndex >= index;
+  }
+
+  long getRoundTripNanos() {
+    return routes.getDirectLink().getBaseRoundTripNanos();
   }
 
   long getReadRound() {
@@ -204,8 +212,15 @@ final class Replicator implements EntrySender.Destination {
     restartAt(Math.min(previousIndex + 1, rejectedIndex), true);
   }
 
-  /** Sends what the windows allow. */
-  void sendEntries() {
+  /**
+   * Sends what the windows allow. The follower's window exceeds the leader's {@code commitWindowBytes}, so that an
+   * overload does not split the followers into streams that share no run.
+   */
+  void sendEntries(long commitWindowBytes) {
+    if (!probing && routes.hasStrandedEntries(context.getNanoTime())) {
+      restartAt(receivedIndex + 1, false);
+    }
+    sender.resizeWindow(Math.max(commitWindowBytes * 3 / 2, 2 * routes.getDirectLink().getDeliveredBytesPerLatency()));
     sender.sendEntries();
     if (probing && sender.isReady() && sender.getNextIndex() > log.getTail().getIndex()) {
       sendProbe(log.getTail().position());
@@ -262,7 +277,9 @@ final class Replicator implements EntrySender.Destination {
       routes.getDirectLink().recordSentRound(round);
     }
     CommitPoint commit = log.getWatermarks().getCommit();
-    if (replyRequired || (!commitNoticeOptional && commit.getIndex() > sentCommitIndex && getStatus().responsive())) {
+    // A follower that is behind gets the commit point with its next entries.
+    boolean hasNews = Math.min(commit.getIndex(), sender.getNextIndex() - 1) > sentCommitIndex;
+    if (replyRequired || (!commitNoticeOptional && hasNews && getStatus().responsive())) {
       sentCommitIndex = commit.getIndex();
       Map<Integer, Long> nonces = replyRequired ? context.outbox().copyMemberNonces() : Map.of();
       context.outbox().send(nodeId, new ConsensusMessage.Heartbeat(commit.position(), round, replyRequired, nonces));

@@ -23,12 +23,6 @@ final class RoutePlanner {
   /** The time of a run on two links that each carry a quarter of the stream. */
   private static final long RUN_TRANSIT_NANOS = 8 * RUN_NANOS;
   private static final long RATE_SAMPLE_NANOS = Duration.ofMillis(50).toNanos();
-  /**
-   * New entries wait while a quorum has this much unreceived. It is below each follower's own window, so that an
-   * overload does not split the followers into streams that share no run.
-   */
-  private static final long MAX_QUORUM_UNRECEIVED_BYTES = EntrySender.MAX_UNRECEIVED_BYTES * 3L / 4;
-
   /** A catch-up takes from the leader mainly what the followers cannot send, since new entries need its bandwidth. */
   private static final int DIRECT_CATCH_UP_COST_FACTOR = 4;
 
@@ -134,7 +128,7 @@ final class RoutePlanner {
           || (hasSlowLinks && isBehind(follower))));
       relaying |= follower.mayReorder() && (follower.isResponsive(now) || !isBehind(follower));
     }
-    sendableIndex = relaying ? findSendableIndex() : log.getTail().getIndex();
+    sendableIndex = log.getTail().getIndex();
     if (relaying || lastSequence > 0) {
       updateUsableRoutes(now);
     }
@@ -231,27 +225,6 @@ final class RoutePlanner {
       sampleStartNanos = now;
       sampleStartPosition = log.getTail().bytePosition();
     }
-  }
-
-  private long findSendableIndex() {
-    long index = sendableIndex;
-    if (!log.isCached(index + 1)) {
-      return log.getTail().getIndex();
-    }
-    long freeBytes = Quorums.findReachedValue(log.getMembership(), this::getFreeWindowBytes);
-    while (freeBytes > 0 && index < log.getTail().getIndex()) {
-      freeBytes -= log.getCachedEntry(++index).getSize();
-    }
-    return index;
-  }
-
-  private long getFreeWindowBytes(int nodeId) {
-    for (FollowerRoutes follower : followers) {
-      if (follower.getNodeId() == nodeId) {
-        return isBehind(follower) ? 0 : MAX_QUORUM_UNRECEIVED_BYTES - follower.getUnreceivedBytes();
-      }
-    }
-    return Long.MAX_VALUE;
   }
 
   private void updateUsableRoutes(long now) {

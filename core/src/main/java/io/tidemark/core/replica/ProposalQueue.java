@@ -18,7 +18,7 @@ import java.util.Queue;
 final class ProposalQueue {
   /** From this size, a session can queue only one batch. */
   static final int SHARED_BYTES = 64 << 20;
-  /** After this wait, a batch is removed unless it is one of its session's next two. */
+  /** After this wait, a batch is removed unless it is one of its session's next two, or within its credit. */
   static final long MAX_WAIT_NANOS = Duration.ofMillis(500).toNanos();
   private static final int MAX_BATCH_BYTES = SHARED_BYTES / 2 * 3;
   /** Commands are small and may be what frees the log, so batches cannot exclude them. */
@@ -78,9 +78,10 @@ final class ProposalQueue {
 
   /**
    * Removes and returns the batches beyond their session's share: each one that has waited for {@link #MAX_WAIT_NANOS}
-   * behind others of its session, and those after it, which could not be stored without it.
+   * behind twice {@code creditBytes} of its session, and those after it, which could not be stored without it. That
+   * slows down the producers that ignore credit.
    */
-  List<Proposal> removeExcessBatches(long nowNanos) {
+  List<Proposal> removeExcessBatches(long creditBytes, long nowNanos) {
     if (items.isEmpty() || nowNanos - lastExpiryNanos < MAX_WAIT_NANOS / 4) {
       return List.of();
     }
@@ -88,12 +89,15 @@ final class ProposalQueue {
     List<Item> kept = new ArrayList<>();
     List<Proposal> removed = new ArrayList<>();
     Map<Flow, Integer> countsByFlow = new HashMap<>();
+    Map<Flow, Long> firstTagsByFlow = new HashMap<>();
     while (!items.isEmpty()) {
       Item item = items.remove();
       Flow flow = item.flow();
+      long earlierBytes = item.startTag() - firstTagsByFlow.computeIfAbsent(flow, _ -> item.startTag());
       if (item.proposal() instanceof Proposal.Batch
           && countsByFlow.merge(flow, 1, Integer::sum) > Limits.MIN_SESSION_WINDOW_BATCHES
-          && (nowNanos - item.arrivalNanos() >= MAX_WAIT_NANOS || item.startTag() >= flow.finishTag)) {
+          && (nowNanos - item.arrivalNanos() >= MAX_WAIT_NANOS && earlierBytes >= 2 * creditBytes
+              || item.startTag() >= flow.finishTag)) {
         flow.finishTag = Math.min(flow.finishTag, item.startTag());
         releaseItem(item);
         removed.add(item.proposal());

@@ -59,6 +59,8 @@ final class Sequencer {
    * journal/measurements/60-many-logs-profile.md.
    */
   private static final int MAX_COALESCING_ROUNDS_IN_FLIGHT = 1;
+  /** Rounds on their way to distant replicas do not queue, so each such part of the round trip allows another. */
+  private static final long ROUND_TRIP_NANOS_PER_ROUND = 4_000_000;
 
   /** An answer that waits for entry {@code index}. Without a response of its own it gets that of the entry. */
   private record PendingResponse(long index, @Nullable Response response, Consumer<Response> onResponse) {}
@@ -76,6 +78,7 @@ final class Sequencer {
   /** The callbacks of all attempts of each command that is appended and not yet applied. */
   private final Map<Long, List<Consumer<Response>>> attemptsByToken = new HashMap<>();
   private final CommitWindow window = new CommitWindow();
+  private final CreditAllocator credit = new CreditAllocator();
   private final List<Proposal.Batch> openBatches = new ArrayList<>();
 
   private final List<BatchRefusals> openRefusals = new ArrayList<>();
@@ -114,16 +117,32 @@ final class Sequencer {
   }
 
   void addProposal(Proposal proposal) {
-    if (!queue.offerProposal(proposal, leader.getNanoTime())) {
-      refuseAsOverloaded(proposal);
+    Proposal counted = proposal instanceof Proposal.Batch batch ? countUntilAnswered(batch) : proposal;
+    if (!queue.offerProposal(counted, leader.getNanoTime())) {
+      refuseAsOverloaded(counted);
     }
+  }
+
+  private Proposal.Batch countUntilAnswered(Proposal.Batch batch) {
+    long sessionId = batch.append().sessionId();
+    int sizeBytes = batch.getSize();
+    credit.addBatch(sessionId, sizeBytes);
+    return batch.withCallback(response -> {
+      Response granting = response instanceof SessionResponse.Appended appended
+          ? appended.withCredit(credit.grantCredit(window.getLimitBytes(), leader.getNanoTime()))
+          : response;
+      credit.removeBatch(sessionId, sizeBytes);
+      batch.onResponse().accept(granting);
+    });
   }
 
   /** Returns whether the queued proposals need not wait for the commit of an earlier round. */
   boolean isRoundDue(boolean isCoalescing) {
-    int maxRounds = isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT;
+    long maxRounds = (isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT)
+        + leader.getQuorumRoundTripNanos() / ROUND_TRIP_NANOS_PER_ROUND;
     // A round of this size starts without waiting, so that a long round trip does not limit throughput.
-    return window.getRoundCount() < maxRounds || queue.getQueuedBytes() >= leader.getMaxMessageBytes() / 2;
+    return window.getRoundCount() < maxRounds
+        || queue.getQueuedBytes() >= Math.min(leader.getMaxMessageBytes(), window.getLimitBytes()) / 2;
   }
 
   /** Appends the queued proposals, if it is time for a round. */
@@ -149,10 +168,11 @@ final class Sequencer {
     }
     long startPosition = leader.getTail().bytePosition();
     long visiblePosition = raft.getWatermarks().getVisible().tail().bytePosition();
+    long endPosition = window.findEndPosition(visiblePosition, leader.findQuorumReceivedIndex(), leader.getNanoTime());
     appendStateLimits(speculativeSessions);
     while (rewrite == null && !queue.isEmpty() && leader.canAppend()
         && deletionIndex <= raft.getWatermarks().getVisible().getIndex()
-        && leader.getTail().bytePosition() + openBatchBytes - visiblePosition < window.getLimitBytes()) {
+        && leader.getTail().bytePosition() + openBatchBytes < endPosition) {
       switch (queue.removeNext()) {
         case Proposal.Batch batch -> admitBatch(batch, speculativeSessions);
         case Proposal.Control control ->
@@ -161,7 +181,8 @@ final class Sequencer {
     }
     appendOpenBatches();
     if (leader.getTail().bytePosition() > startPosition) {
-      window.addRound(leader.getTail().bytePosition(), startPosition - visiblePosition, leader.getNanoTime());
+      window.addRound(leader.getTail().getIndex(), leader.getTail().bytePosition(), visiblePosition,
+          leader.getNanoTime());
     }
   }
 
@@ -172,9 +193,10 @@ final class Sequencer {
           .accept(Objects.requireNonNullElse(answer.response(), CommandDeduplicationTable.toConclusive(entryResponse)));
     }
     long nowNanos = leader.getNanoTime();
-    window.onEntryCommitted(header.bytePosition(), header.bytePosition() + header.getFrameBytes(), nowNanos);
+    window.onCommitted(header.bytePosition() + header.getFrameBytes(), queue.getQueuedBytes(), nowNanos);
+    leader.setCommitWindowBytes(window.getLimitBytes());
     // Only a log that commits is overloaded. Without a majority, the batches wait for its return or the next leader.
-    queue.removeExcessBatches(nowNanos).forEach(this::refuseAsOverloaded);
+    queue.removeExcessBatches(credit.getCreditBytes(), nowNanos).forEach(this::refuseAsOverloaded);
   }
 
   /** Answers every open proposal with {@code failure}. Those that were appended may still commit. */
@@ -267,7 +289,7 @@ final class Sequencer {
     long baseOffset = leader.getTail().getEndOffset() + openRecordCount;
     List<ConditionRefusal> refusals = conditions.admitBatch(batch, baseOffset);
     if (refusals.isEmpty()) {
-      Response response = new SessionResponse.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()));
+      Response response = new SessionResponse.Appended(baseOffset, sessions.getMaxTimestamp(append.sessionId()), 0);
       addOpenBatch(batch, baseOffset, header, sessions);
       pendingResponses.add(new PendingResponse(leader.getTail().getIndex() + 1, response, batch.onResponse()));
     } else if (RecordBatches.isCompressed(batch.bytes()) && batch.hasRemainder(refusals)) {

@@ -48,6 +48,10 @@ public sealed interface Proposal {
       return bytes.readableBytes();
     }
 
+    public Batch withCallback(Consumer<Response> newOnResponse) {
+      return new Batch(append, bytes, largestRecordBytes, conditions, keyHashes, claim, newOnResponse);
+    }
+
     public int getRecordCount() {
       return RecordBatches.getRecordCount(bytes, bytes.readerIndex());
     }

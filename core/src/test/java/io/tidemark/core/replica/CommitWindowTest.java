@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** An overloaded leader keeps its window full, on a path with a bandwidth and a latency. */
 class CommitWindowTest {
-  private static final int ENTRY_BYTES = 100_000;
+  private static final int ENTRY_BYTES = 20_000;
 
   private final CommitWindow window = new CommitWindow();
   private final Deque<Long> commitTimesNanos = new ArrayDeque<>();
@@ -21,38 +21,45 @@ class CommitWindowTest {
   private long committedPosition;
 
   @ParameterizedTest
-  @CsvSource({"20, 1", "20, 250", "10, 1000", "1000, 5"})
+  @CsvSource({"20, 1", "20, 250", "10, 1000", "1000, 5", "150, 30", "150, 100"})
   void usesTheWholeBandwidth(long megabytesPerSecond, long latencyMillis) {
-    measureBytesPerSecond(megabytesPerSecond, latencyMillis);
-
-    assertThat(measureBytesPerSecond(megabytesPerSecond, latencyMillis))
+    measureBytesPerSecond(megabytesPerSecond, latencyMillis, 30);
+    assertThat(measureBytesPerSecond(megabytesPerSecond, latencyMillis, 60))
         .isCloseTo(megabytesPerSecond * 1_000_000, withinPercentage(2));
   }
 
-  @Test
-  void shrinksToTheDelayLimitWhenTheBandwidthFalls() {
-    measureBytesPerSecond(1000, 1);
-    assertThat(window.getLimitBytes()).isEqualTo(CommitWindow.MAX_BYTES);
-
-    measureBytesPerSecond(20, 1);
-
-    assertThat(window.getLimitBytes()).isCloseTo(6_000_000, withinPercentage(10));
+  @ParameterizedTest
+  @CsvSource({"1000, 1, 20, 1", "150, 1, 150, 100", "150, 100, 20, 1"})
+  void followsAChangeOfThePathAndQueuesLittle(long firstRate, long firstMillis, long rate, long latencyMillis) {
+    measureBytesPerSecond(firstRate, firstMillis, 10);
+    measureBytesPerSecond(rate, latencyMillis, 30);
+    assertThat(measureBytesPerSecond(rate, latencyMillis, 10)).isCloseTo(rate * 1_000_000, withinPercentage(2));
+    assertThat((long) window.getLimitBytes()).isLessThan(rate * 1000 * (3 * latencyMillis + 50));
   }
 
-  private long measureBytesPerSecond(long megabytesPerSecond, long latencyMillis) {
-    int seconds = 10;
+  @Test
+  void replicatesThroughAStallOfTheFlushesButNotThroughALastingBacklog() {
+    int limitBytes = window.getLimitBytes();
+    window.addRound(1, limitBytes, 0, 0);
+    assertThat(window.findEndPosition(0, 0, 1)).isEqualTo(limitBytes);
+    assertThat(window.findEndPosition(0, 1, 1)).isEqualTo(2L * limitBytes);
+    assertThat(window.findEndPosition(0, 1, CommitWindow.MAX_STALL_NANOS)).isEqualTo(limitBytes);
+  }
+
+  private long measureBytesPerSecond(long megabytesPerSecond, long latencyMillis, int seconds) {
     long startPosition = committedPosition;
     long endNanos = nowNanos + TimeUnit.SECONDS.toNanos(seconds);
     while (nowNanos < endNanos) {
-      for (long bytes = (long) commitTimesNanos.size() * ENTRY_BYTES; bytes < window.getLimitBytes(); bytes +=
-          ENTRY_BYTES) {
-        window.addRound(committedPosition + bytes + ENTRY_BYTES, bytes, nowNanos);
+      long position = committedPosition + (long) commitTimesNanos.size() * ENTRY_BYTES;
+      long endPosition = window.findEndPosition(committedPosition, 0, nowNanos);
+      for (; position < endPosition; position += ENTRY_BYTES) {
+        window.addRound(1, position + ENTRY_BYTES, committedPosition, nowNanos);
         pathFreeNanos = Math.max(pathFreeNanos, nowNanos) + ENTRY_BYTES * 1000L / megabytesPerSecond;
         commitTimesNanos.add(pathFreeNanos + TimeUnit.MILLISECONDS.toNanos(latencyMillis));
       }
-      nowNanos = commitTimesNanos.removeFirst();
-      window.onEntryCommitted(committedPosition, committedPosition + ENTRY_BYTES, nowNanos);
+      nowNanos = Math.max(nowNanos, commitTimesNanos.removeFirst());
       committedPosition += ENTRY_BYTES;
+      window.onCommitted(committedPosition, CommitWindow.MAX_BYTES, nowNanos);
     }
     return (committedPosition - startPosition) / seconds;
   }

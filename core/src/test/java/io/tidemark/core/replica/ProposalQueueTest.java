@@ -54,8 +54,14 @@ class ProposalQueueTest {
     Proposal successor = addBatches(1, 1, 100, nowNanos).getFirst();
     addBatches(2, 3, 100, nowNanos);
 
-    assertThat(queue.removeExcessBatches(nowNanos)).containsExactly(late.getLast(), successor);
+    assertThat(queue.removeExcessBatches(100, nowNanos)).containsExactly(late.getLast(), successor);
     assertThat(queue.removeNext()).isEqualTo(late.getFirst());
+  }
+
+  @Test
+  void keepsLateBatchesWithinTheCredit() {
+    addBatches(1, 10, 1000, 0);
+    assertThat(queue.removeExcessBatches(10_000, ProposalQueue.MAX_WAIT_NANOS)).isEmpty();
   }
 
   private List<Proposal> addBatches(long sessionId, int batchCount, int sizeBytes, long nowNanos) {

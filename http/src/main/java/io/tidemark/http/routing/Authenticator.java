@@ -13,6 +13,7 @@ import io.tidemark.protocol.model.Identity;
 import io.tidemark.server.security.ConnectionGate;
 import io.tidemark.server.security.ConnectionLimiter;
 import io.tidemark.server.security.Permission;
+import io.tidemark.transport.tls.HandshakeGate;
 import io.tidemark.transport.tls.TlsContext;
 import java.time.Duration;
 import java.util.concurrent.CompletionException;
@@ -41,8 +42,10 @@ public final class Authenticator {
 
   /** Adds TLS to an accepted channel, and subjects it to the node's connection limit and authentication timeout. */
   public static void prepareChannel(ConnectionGate security, Channel channel) {
-    security.getTls().ifPresent(tls -> channel.pipeline().addLast(tls.createServerHandler(channel.alloc())));
-    ConnectionLimiter.Slot slot = security.getConnectionLimiter().openSlot(security.getTimerLoop(), channel::close);
+    ConnectionLimiter.Slot slot = security.getConnectionLimiter().openSlot(ConnectionLimiter.ListenerKind.HTTP,
+        security.getTimerLoop(), channel::close);
+    security.getTls().ifPresent(tls -> channel.pipeline().addLast(new HandshakeGate(slot::requestHandshake),
+        tls.createServerHandler(channel.alloc())));
     channel.attr(SLOT).set(slot);
     channel.closeFuture().addListener(_ -> slot.release());
   }

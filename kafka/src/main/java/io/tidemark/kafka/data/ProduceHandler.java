@@ -391,7 +391,7 @@ public final class ProduceHandler {
   }
 
   private Outcome translateResponse(Request request, String topic, int acks, ProducerHeader header, Response response) {
-    if (response instanceof SessionResponse.Appended(long baseOffset, _)) {
+    if (response instanceof SessionResponse.Appended(long baseOffset, _, _)) {
       // kafka-clients and librdkafka report this error as a success without an offset.
       return new Outcome(
           baseOffset == ProducerTable.UNKNOWN_OFFSET ? KafkaError.DUPLICATE_SEQUENCE_NUMBER : KafkaError.NONE,

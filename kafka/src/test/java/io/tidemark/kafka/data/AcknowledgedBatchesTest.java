@@ -48,14 +48,14 @@ class AcknowledgedBatchesTest {
 
   @Test
   void excludesABatchOfAnotherConnectionWithTheTimestampOfTheLast() {
-    batches.addBatch(LOG_ID, createHeader(0, 2, 50), new SessionResponse.Appended(72, 100));
-    batches.addBatch(LOG_ID, createHeader(0, 3, 100), new SessionResponse.Appended(73, 100));
+    batches.addBatch(LOG_ID, createHeader(0, 2, 50), new SessionResponse.Appended(72, 100, 0));
+    batches.addBatch(LOG_ID, createHeader(0, 3, 100), new SessionResponse.Appended(73, 100, 0));
 
     assertThat(batches.findPrecedingEndOffset(LOG_ID, createHeader(1, 0, 100))).isZero();
   }
 
   private void addBatch(ProducerHeader header, long baseOffset) {
-    batches.addBatch(LOG_ID, header, new SessionResponse.Appended(baseOffset, header.firstTimestamp() - 1));
+    batches.addBatch(LOG_ID, header, new SessionResponse.Appended(baseOffset, header.firstTimestamp() - 1, 0));
   }
 
   private static ProducerHeader createHeader(int epoch, int sequence, long timestamp) {

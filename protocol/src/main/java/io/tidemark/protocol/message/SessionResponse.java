@@ -13,12 +13,17 @@ public sealed interface SessionResponse extends Response {
    * The batch is committed at {@code baseOffset}.
    *
    * @param previousMaxTimestamp the highest timestamp of a Kafka producer's earlier records in the log, or 0 if unknown
+   * @param creditBytes the bytes of batches that the session may have unanswered at this leader from now on, or 0
    */
   @WireTag(105)
-  record Appended(long baseOffset, long previousMaxTimestamp) implements SessionResponse {
-    /** Creates a response without {@code previousMaxTimestamp}. */
+  record Appended(long baseOffset, long previousMaxTimestamp, int creditBytes) implements SessionResponse {
+    /** Creates a response without {@code previousMaxTimestamp} and credit. */
     public Appended(long baseOffset) {
-      this(baseOffset, 0);
+      this(baseOffset, 0, 0);
+    }
+
+    public Appended withCredit(int grantedBytes) {
+      return new Appended(baseOffset, previousMaxTimestamp, grantedBytes);
     }
   }
 

@@ -63,6 +63,10 @@ public final class PeerLink implements ConnectionListener {
   private long receiptDeadlineNanos;
   private long bytesSinceReceipt;
   private long busyUntilNanos;
+  /** Whether no receipt has shown that the payload which made the link busy has arrived. */
+  private boolean mayHaveBacklog;
+  private long drainRequestId;
+  private boolean awaitingDrain;
 
   public PeerLink(Network network, EventLoop eventLoop, Supplier<Optional<Address>> addressLookup,
       PeerMessage.Hello hello,
@@ -106,6 +110,7 @@ public final class PeerLink implements ConnectionListener {
       awaitingReceipt = false;
       bytesSinceReceipt = 0;
       busyUntilNanos = now;
+      mayHaveBacklog = false;
       queueProbe.resetSamples(now);
       lastReceiptNanos = now - RECEIPT_INTERVAL_NANOS;
     }
@@ -122,6 +127,8 @@ public final class PeerLink implements ConnectionListener {
     }
     if (bytesSinceReceipt >= BUSY_BYTES) {
       busyUntilNanos = now + BUSY_NANOS;
+      mayHaveBacklog = true;
+      awaitingDrain = false;
     }
     boolean isProbed = message instanceof PeerMessage.ConsensusBatch && now - busyUntilNanos < 0;
     connection.send(isProbed ? queueProbe.chooseRequestId(now) : 0, message, payload);
@@ -129,11 +136,19 @@ public final class PeerLink implements ConnectionListener {
 
   /**
    * Returns whether the link has recently been given so much payload that a message could wait behind it, and no
-   * receipt of a batch shows otherwise.
+   * receipt of a batch shows otherwise. A slow link can need any time for its backlog, so once the payload is no longer
+   * recent, this asks for a receipt behind it. Needs format 3.
    */
   boolean isBusy() {
     long now = eventLoop.getNanoTime();
-    return connection != null && now - busyUntilNanos < 0 && !queueProbe.isPrompt(now);
+    if (connection == null || !mayHaveBacklog) {
+      return false;
+    }
+    if (now - busyUntilNanos >= 0 && !awaitingDrain) {
+      awaitingDrain = true;
+      connection.send(--drainRequestId, new PeerMessage.ConsensusBatch(new byte[0]));
+    }
+    return !queueProbe.isPrompt(now);
   }
 
   @Override
@@ -149,6 +164,8 @@ public final class PeerLink implements ConnectionListener {
   private void handleMessage(Connection source, long requestId, Message message) {
     if (message instanceof Failure failure) {
       reportFailure(Names.quote(failure.message()));
+    } else if (source.equals(connection) && requestId < 0) {
+      mayHaveBacklog &= !awaitingDrain || requestId != drainRequestId;
     } else if (source.equals(connection) && requestId != 0) {
       queueProbe.onReceipt(requestId, eventLoop.getNanoTime());
     } else if (source.equals(connection)) {

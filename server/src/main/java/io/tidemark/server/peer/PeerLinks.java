@@ -59,7 +59,7 @@ public final class PeerLinks {
   public void sendToPeer(int nodeId, PeerMessage message, List<ByteBuf> payload) {
     PeerLink link = findLink(nodeId, false);
     if (link != null && message instanceof PeerMessage.Consensus envelope && !envelope.body().isOrderedWithEntries()
-        && link.isBusy() && nodeDirectory.getClusterFormat() >= FormatVersion.V3) {
+        && nodeDirectory.getClusterFormat() >= FormatVersion.V3 && link.isBusy()) {
       link = findLink(nodeId, true);
     }
     if (link == null) {

@@ -23,7 +23,7 @@ import java.util.concurrent.TimeUnit;
  * known, so it neither polls nor learns the result of an election late.
  */
 final class StatusService implements ReplicaService {
-  private static final int MAX_WAIT_MILLIS = 1_000;
+  private static final int MAX_WAIT_MILLIS = 3_000;
 
   private record Waiter(long knownTerm, long deadlineNanos, Responder responder) {}
 

@@ -8,49 +8,94 @@ import io.tidemark.server.quota.UserQuotas;
 import io.tidemark.server.quota.UserUsage;
 import io.tidemark.server.runtime.NodeResources;
 import io.tidemark.transport.EventLoop;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the connections of all listeners of a node. Nodes are exempt, so clients cannot starve replication. */
 public final class ConnectionLimiter {
-  static final int MAX_UNAUTHENTICATED_CONNECTIONS = 1024;
+  /** A connection whose TLS handshake has started holds buffers, and may send frames. */
+  static final int MAX_STARTED_HANDSHAKES = 512;
+
+  /** Each kind of listener has its own limit on the connections that are silent, or wait for their handshake. */
+  public enum ListenerKind {
+    BINARY(4096), HTTP(1024);
+
+    private final int maxWaitingCount;
+
+    ListenerKind(int maxWaitingCount) {
+      this.maxWaitingCount = maxWaitingCount;
+    }
+  }
 
   private final SecurityConfig config;
   private final NodeResources resources;
   private final UserQuotas quotas;
-  private final Set<Slot> unauthenticatedSlots = new LinkedHashSet<>();
+  private final Map<ListenerKind, SequencedSet<Slot>> waitingSlotsByKind = new EnumMap<>(ListenerKind.class);
+  private final HandshakeQueue<Slot> handshakes;
+  private boolean timerScheduled;
+  private int unauthenticatedCount;
   private int clientCount;
 
   ConnectionLimiter(SecurityConfig config, NodeResources resources, UserQuotas quotas) {
     this.quotas = quotas;
     this.resources = resources;
     this.config = config;
+    handshakes =
+        new HandshakeQueue<>(Math.clamp(resources.getMaxUnauthenticatedCount() / 2, 1, MAX_STARTED_HANDSHAKES));
   }
 
   /**
    * Tracks an accepted connection, and closes it unless it is admitted within the authentication timeout. Beyond the
-   * limit the oldest unauthenticated connection is closed, so idle sockets cannot lock out a client or a node.
+   * limits the oldest connection without a started handshake is closed, so idle sockets cannot lock out a client or a
+   * node, and no work is lost.
    *
    * @param timerLoop any event loop of the node
    * @param closeAction closes the connection; called from any thread
    */
-  public Slot openSlot(EventLoop timerLoop, Runnable closeAction) {
-    Slot slot = new Slot(closeAction);
-    Slot oldest;
+  public Slot openSlot(ListenerKind kind, EventLoop timerLoop, Runnable closeAction) {
+    Slot slot;
+    Slot oldest = null;
     synchronized (this) {
-      unauthenticatedSlots.add(slot);
-      oldest = unauthenticatedSlots.size() > Math.min(MAX_UNAUTHENTICATED_CONNECTIONS,
-          resources.getMaxUnauthenticatedCount())
-              ? unauthenticatedSlots.iterator().next()
-              : null;
+      SequencedSet<Slot> waitingSlots = waitingSlotsByKind.computeIfAbsent(kind, _ -> new LinkedHashSet<>());
+      slot = new Slot(waitingSlots, timerLoop, closeAction);
+      waitingSlots.add(slot);
+      unauthenticatedCount++;
+      if (waitingSlots.size() > kind.maxWaitingCount) {
+        oldest = waitingSlots.removeFirst();
+      } else if (unauthenticatedCount > resources.getMaxUnauthenticatedCount()) {
+        oldest = Collections.max(waitingSlotsByKind.values(), Comparator.comparingInt(Set::size)).removeFirst();
+      }
     }
     if (oldest != null) {
       oldest.closeIfUnauthenticated();
     }
     timerLoop.schedule(config.authenticationTimeout().toNanos(), slot::closeIfUnauthenticated);
     return slot;
+  }
+
+  private void startDueHandshakes(EventLoop timerLoop) {
+    List<Runnable> actions;
+    synchronized (this) {
+      actions = handshakes.takeDueActions(timerLoop.getNanoTime());
+      if (handshakes.hasWaitingRequests() && !timerScheduled) {
+        timerScheduled = true;
+        timerLoop.schedule(HandshakeQueue.INTERVAL_NANOS, () -> {
+          synchronized (this) {
+            timerScheduled = false;
+          }
+          startDueHandshakes(timerLoop);
+        });
+      }
+    }
+    actions.forEach(Runnable::run);
   }
 
   /** Returns the number of admitted connections of clients. */
@@ -60,13 +105,32 @@ public final class ConnectionLimiter {
 
   /** One connection's share of the limits. Thread-safe. */
   public final class Slot {
+    private final Set<Slot> waitingSlots;
+    private final EventLoop timerLoop;
     /** Cleared early, so that the timer does not keep a closed connection in memory. */
     private @Nullable Runnable closeAction;
     private boolean counted;
     private Optional<UserUsage> usage = Optional.empty();
 
-    private Slot(Runnable closeAction) {
+    private Slot(Set<Slot> waitingSlots, EventLoop timerLoop, Runnable closeAction) {
+      this.waitingSlots = waitingSlots;
+      this.timerLoop = timerLoop;
       this.closeAction = closeAction;
+    }
+
+    /** Runs {@code startAction}, on any thread, once it is the turn of the connection's TLS handshake. */
+    public void requestHandshake(Runnable startAction) {
+      synchronized (ConnectionLimiter.this) {
+        if (closeAction != null) {
+          handshakes.addRequest(this, () -> {
+            synchronized (ConnectionLimiter.this) {
+              waitingSlots.remove(this);
+            }
+            startAction.run();
+          }, this::closeIfUnauthenticated);
+        }
+      }
+      startDueHandshakes(timerLoop);
     }
 
     /** Admits the connection once it is authenticated, or returns why it must be closed. Later calls do nothing. */
@@ -97,8 +161,9 @@ public final class ConnectionLimiter {
           counted = true;
         }
         stopTracking();
-        return Optional.empty();
       }
+      startDueHandshakes(timerLoop);
+      return Optional.empty();
     }
 
     /** Call this when the connection has closed. */
@@ -125,8 +190,12 @@ public final class ConnectionLimiter {
     }
 
     private void stopTracking() {
-      unauthenticatedSlots.remove(this);
-      closeAction = null;
+      if (closeAction != null) {
+        closeAction = null;
+        unauthenticatedCount--;
+        waitingSlots.remove(this);
+        handshakes.removeConnection(this);
+      }
     }
   }
 }

@@ -46,7 +46,13 @@ final class HandshakeListener implements ConnectionListener {
     this.acceptance = acceptance;
     this.security = security;
     this.target = target;
-    slot = security.getConnectionLimiter().openSlot(connection.getEventLoop(), connection::close);
+    slot = security.getConnectionLimiter().openSlot(ConnectionLimiter.ListenerKind.BINARY, connection.getEventLoop(),
+        connection::close);
+  }
+
+  @Override
+  public void onTlsRequested(Runnable startHandshake) {
+    slot.requestHandshake(startHandshake);
   }
 
   @Override

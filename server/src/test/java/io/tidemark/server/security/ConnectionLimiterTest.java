@@ -1,5 +1,6 @@
 package io.tidemark.server.security;
 
+import static io.tidemark.server.security.ConnectionLimiter.ListenerKind.BINARY;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.model.Identity;
@@ -29,12 +30,20 @@ class ConnectionLimiterTest {
       AtomicInteger closedCount = new AtomicInteger();
 
       for (int count = 0; count < 100; count++) {
-        limiter.openSlot(loop, closedCount::incrementAndGet).admitIdentity(Identity.UNRESTRICTED);
+        limiter.openSlot(BINARY, loop, closedCount::incrementAndGet).admitIdentity(Identity.UNRESTRICTED);
       }
 
       assertThat(limiter.getClientCount()).isEqualTo(DESCRIPTOR_COUNT / 2);
       assertThat(100 - closedCount.get()).isEqualTo(DESCRIPTOR_COUNT / 2 + DESCRIPTOR_COUNT / 8);
-      assertThat(limiter.openSlot(loop, () -> {}).admitIdentity(Identity.ofNode(2))).isEmpty();
+      assertThat(limiter.openSlot(BINARY, loop, () -> {}).admitIdentity(Identity.ofNode(2))).isEmpty();
+
+      AtomicInteger startedCount = new AtomicInteger();
+      ConnectionLimiter.Slot started = limiter.openSlot(BINARY, loop, startedCount::decrementAndGet);
+      started.requestHandshake(startedCount::incrementAndGet);
+      for (int count = 0; count < 100; count++) {
+        limiter.openSlot(BINARY, loop, () -> {});
+      }
+      assertThat(startedCount).as("a started handshake outlasts idle sockets").hasValue(1);
     }
   }
 }

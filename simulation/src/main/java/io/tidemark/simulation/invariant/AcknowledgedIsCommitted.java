@@ -9,7 +9,7 @@ import io.tidemark.protocol.message.SessionResponse;
 final class AcknowledgedIsCommitted extends Invariant {
   @Override
   void onResponse(CommittedLog log, SentRequest request, Response response, ByteBuf payload) {
-    if (response instanceof SessionResponse.Appended(long baseOffset, _)) {
+    if (response instanceof SessionResponse.Appended(long baseOffset, _, _)) {
       ByteBuf stored = log.findBatch(baseOffset);
       ByteBuf sent = request.payload();
       // The leader overwrites the first field of a batch with its offset.

@@ -52,7 +52,7 @@ class CheckpointInstallTest extends Scenario {
     long sessionId = openSession();
     filter.isolateNodes(nodeA);
     for (int sequence = 0; sequence < 64; sequence++) {
-      sendBatch(nodeA, sessionId, sequence, SEGMENT_BYTES);
+      sendBatch(nodeA, sessionId, sequence, SEGMENT_BYTES / 2);
     }
     electLeader(nodeB);
     deleteExistingEntries();

@@ -6,14 +6,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.tidemark.client.ClientOptions;
-import io.tidemark.client.internal.Failures;
-import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.Limits;
 import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.simulation.cluster.CheckedSession;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
-import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -38,32 +40,41 @@ class FairOverloadTest extends Scenario {
             receiver.getNodeId(), LINK_BYTES_PER_SECOND)));
   }
 
-  @Test
-  void givesSessionsEqualSharesWhateverTheirBatchSizes() {
+  @ParameterizedTest
+  @ValueSource(ints = {1 << 17, 1 << 19})
+  void givesSessionsEqualSharesWhateverTheirBatchSizes(int smallBatchBytes) {
     CheckedSession largeSession = openSession(ClientOptions.builder().batchBytes(1 << 20));
-    CheckedSession smallSession = openSession(ClientOptions.builder().batchBytes(1 << 19));
-    var largeBatches = startAppends(largeSession, 200);
-    var smallBatches = startAppends(smallSession, 200);
-
-    cluster.awaitResult(largeBatches.getLast());
-
-    assertThat(smallBatches.stream().filter(CompletableFuture::isDone).count()).isCloseTo(200, withinPercentage(20));
-    cluster.awaitResult(smallBatches.getLast());
-  }
-
-  /** A known issue: refusals limit a session's window in batches, and then no batch waits in the fair queue. */
-  @Test
-  void expectedToFailGivesAnEqualShareToASessionWithFarSmallerBatches() {
-    CheckedSession largeSession = openSession(ClientOptions.builder().batchBytes(1 << 20));
-    CheckedSession smallSession = openSession(ClientOptions.builder().batchBytes(1 << 17).overloadTimeout(TIMEOUT));
+    CheckedSession smallSession = openSession(ClientOptions.builder().batchBytes(smallBatchBytes));
     var largeBatches = startAppends(largeSession, 200);
     cluster.runFor(NORMAL_LATENCY);
     var smallBatches = startAppends(smallSession, 200);
 
     cluster.awaitResult(largeBatches.getLast());
-
-    assertThat(smallBatches.stream().filter(CompletableFuture::isDone).count()).isLessThan(160);
+    assertThat(countCompleted(smallBatches)).isCloseTo(200, withinPercentage(20));
     cluster.awaitResult(smallBatches.getLast());
+  }
+
+  /** It sends its whole window of batches at once, and the next one after each answer. */
+  @Test
+  void givesNoLargerShareToASessionThatIgnoresItsCredit() {
+    long sessionId = openSession();
+    var compliant = startAppends(openSession(ClientOptions.builder()), 200);
+    Deque<CompletableFuture<Response>> window = new ArrayDeque<>();
+    long acknowledgedCount = 0;
+    while (!compliant.getLast().isDone()) {
+      while (window.size() < Limits.SESSION_WINDOW_BATCHES) {
+        window.add(sendBatch(nodeA, sessionId, acknowledgedCount + window.size(), RECORD_BYTES));
+      }
+      if (cluster.awaitResult(window.removeFirst()) instanceof SessionResponse.Appended) {
+        acknowledgedCount++;
+      } else {
+        window.forEach(cluster::awaitResult);
+        window.clear();
+      }
+    }
+
+    assertThat(acknowledgedCount).isBetween(100L, 240L);
+    window.forEach(cluster::awaitResult);
   }
 
   @Test
@@ -76,100 +87,52 @@ class FairOverloadTest extends Scenario {
     backlog.forEach(cluster::awaitResult);
   }
 
-  @Test
-  void refusesTheExcessAsOverloadedAndStoresNoneOfIt() {
-    Duration timeout = ofMillis(500);
-    List<CompletableFuture<Long>> appends =
-        startSessions(4, ClientOptions.builder().overloadTimeout(timeout), 100);
-
-    cluster.runFor(OBSERVATION_TIME);
-
-    assertThat(appends).allMatch(CompletableFuture::isDone);
-    List<ErrorCode> errors = listErrors(appends);
-    assertThat(errors).containsOnly(ErrorCode.OVERLOADED);
-    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
-  }
-
+  /** The sessions offer 1.6 to 4.2 times the capacity, and their last records wait for longer than the timeout. */
   @ParameterizedTest
-  @ValueSource(doubles = {4.5e6, 5e6, 5.5e6})
-  void refusesASustainedExcessPromptlyByDefault(double capacityBytesPerSecond) {
+  @ValueSource(doubles = {3e6, 5e6, 8e6})
+  void endsNoSessionAndUsesTheCapacity(double capacityBytesPerSecond) {
     limitCapacity(capacityBytesPerSecond);
-    List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
-    cluster.runFor(ofSeconds(2));
+    long startNanos = cluster.getScheduler().getNowNanos();
+    List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder().appendTimeout(OBSERVATION_TIME));
 
-    assertThat(appends).allMatch(CompletableFuture::isDone);
-    List<ErrorCode> errors = listErrors(appends);
-    assertThat(errors).containsOnly(ErrorCode.OVERLOADED);
-    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
-  }
-
-  /**
-   * A known issue: a session below twice its share waits instead of failing. At 7 and 8 MB/s that holds from the start,
-   * and at 4 MB/s once two have failed. At 3 MB/s one batch takes so long that the client assumes an outage.
-   */
-  @ParameterizedTest
-  @ValueSource(doubles = {3e6, 4e6, 7e6, 8e6})
-  void expectedToFailEndsEverySustainedExcessPromptly(double capacityBytesPerSecond) {
-    limitCapacity(capacityBytesPerSecond);
-    List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
-    cluster.runFor(ofSeconds(2));
-
-    assertThat(appends).anyMatch(append -> !append.isDone());
-    runUntil("the end of the backlog", () -> appends.stream().allMatch(CompletableFuture::isDone));
-    List<ErrorCode> errors = listErrors(appends);
-    assertThat(errors).isSubsetOf(ErrorCode.OVERLOADED);
-    assertThat(getCommittedLog().getCommitOffset()).isEqualTo(appends.size() - errors.size());
-  }
-
-  /** A known issue: each session decides alone, so all three fail although one would fit. */
-  @Test
-  void expectedToFailKeepsOneOfThreeEqualSessionsThatFits() {
-    limitCapacity(5e6);
-
-    List<CompletableFuture<Long>> appends = appendSteadily(ClientOptions.builder());
-
-    assertThat(appends.subList(appends.size() - 3, appends.size()))
-        .allMatch(CompletableFuture::isCompletedExceptionally);
-    cluster.awaitResult(producer.startAppend());
+    appends.forEach(cluster::awaitResult);
+    double elapsedSeconds = (cluster.getScheduler().getNowNanos() - startNanos) / 1e9;
+    assertThat(appends.size() * (double) RECORD_BYTES / elapsedSeconds).isGreaterThan(0.8 * capacityBytesPerSecond);
   }
 
   @Test
-  void failsNoSessionBelowTwiceItsShare() {
-    limitCapacity(8e6);
-    appendSteadily(ClientOptions.builder()).forEach(cluster::awaitResult);
-  }
-
-  @Test
-  void keepsTheSessionsThatFitOnceTheBusiestHasFailed() {
+  void keepsTheSessionsWithinTheirShareCurrentBesideABusierOne() {
     limitCapacity(9e6);
     CheckedSession busiestSession = openSession(ClientOptions.builder());
     List<CheckedSession> sessions = Stream.generate(() -> openSession(ClientOptions.builder())).limit(2).toList();
     List<CompletableFuture<Long>> busiestAppends = new ArrayList<>();
     List<CompletableFuture<Long>> appends = new ArrayList<>();
-    // The busiest session appends 8.6 MB/s, and the others 2.9 each.
-    for (int step = 0; step < 300; step++) {
-      busiestAppends.addAll(startAppends(busiestSession, 3));
+    // The busiest session appends 8 MB/s, and the others 2 each.
+    for (int step = 0; step < 200; step++) {
+      busiestAppends.addAll(startAppends(busiestSession, 4));
       sessions.forEach(session -> appends.addAll(startAppends(session, 1)));
-      cluster.runFor(ofMillis(35));
+      cluster.runFor(ofMillis(50));
     }
 
-    appends.forEach(cluster::awaitResult);
-    assertThat(listErrors(busiestAppends)).containsOnly(ErrorCode.OVERLOADED);
+    cluster.runFor(ofSeconds(1));
+    assertThat(countCompleted(appends)).isEqualTo(appends.size());
+    assertThat(countCompleted(busiestAppends)).isLessThan(busiestAppends.size());
+    busiestAppends.forEach(cluster::awaitResult);
   }
 
+  /** The record waits for its turn behind the first batches of the other sessions. */
   @Test
-  void waitsOutASustainedExcessIfTheClientSetsATimeout() {
-    limitCapacity(5e6);
-    appendSteadily(ClientOptions.builder().overloadTimeout(TIMEOUT)).forEach(cluster::awaitResult);
-  }
+  void namesTheOverloadIfASessionTimesOutWhileTheLogCommits() {
+    limitCapacity(3e6);
+    List<CheckedSession> sessions = Stream.generate(() -> openSession(ClientOptions.builder())).limit(40).toList();
+    CheckedSession late = openSession(ClientOptions.builder().appendTimeout(OBSERVATION_TIME));
+    var backlog = sessions.stream().flatMap(session -> startAppends(session, 5).stream()).toList();
+    cluster.runFor(NORMAL_LATENCY);
+    CompletableFuture<Long> append = startAppends(late, 1).getFirst();
 
-  @Test
-  void storesABulkLoadThatOutlastsTheDetectionOfAnExcess() {
-    long startNanos = cluster.getScheduler().getNowNanos();
-
-    startSessions(4, ClientOptions.builder(), 160).forEach(cluster::awaitResult);
-
-    assertThat(cluster.getScheduler().getNowNanos() - startNanos).isGreaterThan(ofSeconds(8).toNanos());
+    runUntil("the timeout", append::isDone);
+    assertThat(append.exceptionNow()).hasMessageContaining("had no capacity").hasMessageNotContaining("majority");
+    backlog.forEach(cluster::awaitResult);
   }
 
   @Test
@@ -199,9 +162,8 @@ class FairOverloadTest extends Scenario {
     return appends;
   }
 
-  private static List<ErrorCode> listErrors(List<CompletableFuture<Long>> appends) {
-    return appends.stream().filter(CompletableFuture::isCompletedExceptionally)
-        .map(append -> Failures.unwrapFailure(append.exceptionNow()).code()).toList();
+  private static long countCompleted(List<CompletableFuture<Long>> appends) {
+    return appends.stream().filter(CompletableFuture::isDone).count();
   }
 
   private List<CompletableFuture<Long>> startSessions(int count, ClientOptions.Builder options, int recordCount) {

@@ -4,26 +4,26 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Known issues of a change of leader under load. Each test shows the symptom, and then that it ends. */
+/** A change of leader under load. */
 @Tag("long")
 class LeaderChangeUnderLoadTest extends LoadScenario {
   LeaderChangeUnderLoadTest() {
     super(Environment.NETWORK_NAMESPACES);
   }
 
-  /** It depends on the successor's links, so each follower is tried in a cluster of its own. */
-  @Test
-  void expectedToFailClearsTheBacklogOfAnOverloadAfterTheLeaderHasRestarted() {
-    assertThat(hasBacklogAfterRestart(0)
-        || IntStream.range(1, 4).anyMatch(index -> new LeaderChangeUnderLoadTest().hasBacklogAfterRestart(index)))
-        .isTrue();
+  /** It depends on the successor's links, so each follower is tried. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void clearsTheBacklogOfAnOverloadAfterTheLeaderHasRestarted(int successorIndex) {
+    assertThat(hasBacklogAfterRestart(successorIndex)).isFalse();
   }
 
-  /** An election ignores the processors of the candidates. */
+  /** A known issue: an election ignores the processors of the candidates. */
   @Test
   void expectedToFailPausedLeaderWithASlowSuccessorDelaysAppendsBriefly() {
     measureLoad(0.05, ofMillis(300));

@@ -59,10 +59,12 @@ abstract class LoadScenario extends Scenario {
   private final List<CheckedSession> sessions;
   private final List<Integer> limitedHostIds = new ArrayList<>();
   private final List<Long> latenciesNanos = new ArrayList<>();
+  private final List<Long> quietLatenciesNanos = new ArrayList<>();
   private final Map<Integer, Double> sentBytesByNodeId = new TreeMap<>();
   /** Records grow with the scale, so that their number, and the time to simulate them, does not. */
   private final byte[] value;
   private int appendCount;
+  private boolean hasZipfRates;
 
   LoadScenario(Environment environment) {
     super(SimulatedCluster.builder().nodeSetting("disk-capacity", "16GiB").nodeSetting("shared-flush", "off")
@@ -82,6 +84,17 @@ abstract class LoadScenario extends Scenario {
     });
   }
 
+  final void useZipfRates() {
+    hasZipfRates = true;
+  }
+
+  /** Returns the latencies of the quietest third of the sessions since the previous call. */
+  final Measurement takeQuietLatencies() {
+    var measurement = new Measurement(quietLatenciesNanos.stream().sorted().toList(), Map.of());
+    quietLatenciesNanos.clear();
+    return measurement;
+  }
+
   /** Appends {@code load} times the rate of the main workload, without waiting for acknowledgements. */
   final void runLoad(double load, Duration duration) {
     double meanIntervalNanos = 1e9 * value.length / (150e6 * environment.scale * load);
@@ -89,8 +102,15 @@ abstract class LoadScenario extends Scenario {
     while (cluster.getScheduler().getNowNanos() < endNanos) {
       long startNanos = cluster.getScheduler().getNowNanos();
       appendCount++;
-      var _ = sessions.get(random.nextInt(SESSION_COUNT)).append(LogRequest.NO_NUMBER, value)
-          .thenRun(() -> latenciesNanos.add(cluster.getScheduler().getNowNanos() - startNanos));
+      // A log-uniform rank approximates Zipf's law.
+      int index =
+          hasZipfRates ? (int) Math.pow(SESSION_COUNT + 1, random.nextDouble()) - 1 : random.nextInt(SESSION_COUNT);
+      var _ = sessions.get(index).append(LogRequest.NO_NUMBER, value).thenRun(() -> {
+        latenciesNanos.add(cluster.getScheduler().getNowNanos() - startNanos);
+        if (index >= SESSION_COUNT * 2 / 3) {
+          quietLatenciesNanos.add(latenciesNanos.getLast());
+        }
+      });
       cluster.runFor(Duration.ofNanos((long) (random.nextExponential() * meanIntervalNanos)));
     }
   }

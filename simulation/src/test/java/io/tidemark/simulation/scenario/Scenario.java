@@ -203,7 +203,7 @@ abstract class Scenario {
     return opened.sessionId();
   }
 
-  /** Sends a batch of one record once. Equal arguments give equal batches, as in a retry. */
+  /** Sends a batch of one record once. Equal arguments give equal batches, as in a retry. Drops the credit. */
   final CompletableFuture<Response> sendBatch(SimulatedNode node, long sessionId, long sequence, int valueBytes) {
     RecordBatchBuilder builder = new RecordBatchBuilder(Unpooled.buffer());
     builder.addRecord(0, null, new byte[valueBytes], List.of());
@@ -211,7 +211,8 @@ abstract class Scenario {
     client.getAsyncClient().callNode(node.getInfo(),
         new LogRequest.Append(logId, sessionId, sequence, LogRequest.NO_NUMBER, LogRequest.NO_NUMBER,
             tokensBySessionId.get(sessionId), 0, List.of(), false),
-        List.of(builder.finishBatch()), TIMEOUT, (response, _) -> result.complete(response));
+        List.of(builder.finishBatch()), TIMEOUT, (response, _) -> result
+            .complete(response instanceof SessionResponse.Appended appended ? appended.withCredit(0) : response));
     return result;
   }
 

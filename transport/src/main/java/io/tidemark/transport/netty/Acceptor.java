@@ -56,7 +56,7 @@ final class Acceptor extends ChannelInboundHandlerAdapter {
   private void openConnection(NettyEventLoop eventLoop, Channel channel) {
     NettyConnection connection = new NettyConnection(eventLoop, allocator, String.valueOf(channel.remoteAddress()));
     if (connection.open(listenerFactory)) {
-      tls.ifPresent(context -> TlsPipeline.addServerHandlers(channel, context, allocator));
+      tls.ifPresent(context -> TlsPipeline.addServerHandlers(channel, context, allocator, connection::requestTls));
       connection.attachChannel(channel, connection::scheduleFlush);
     } else {
       // Channel.close requires a registered channel.

@@ -179,6 +179,10 @@ final class NettyConnection implements Connection {
     return !closed;
   }
 
+  void requestTls(Runnable startHandshake) {
+    Objects.requireNonNull(listener).onTlsRequested(startHandshake);
+  }
+
   /** Takes ownership of an unregistered channel, and runs {@code onRegistered} once the loop serves it. */
   void attachChannel(Channel newChannel, Runnable onRegistered) {
     SocketChannelConfig config = (SocketChannelConfig) newChannel.config();

@@ -14,9 +14,11 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.frame.FrameCodec;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.transport.tls.HandshakeGate;
 import io.tidemark.transport.tls.TlsContext;
 import io.tidemark.transport.tls.TlsErrors;
 import java.io.IOException;
+import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +30,10 @@ final class TlsPipeline {
 
   private TlsPipeline() {}
 
-  static void addServerHandlers(Channel channel, TlsContext tls, ByteBufAllocator allocator) {
-    channel.pipeline().addLast(new PlaintextDetector(), tls.createServerHandler(allocator), new ErrorHandler(false));
+  static void addServerHandlers(Channel channel, TlsContext tls, ByteBufAllocator allocator,
+      Consumer<Runnable> requestAdmission) {
+    channel.pipeline().addLast(new PlaintextDetector(), new HandshakeGate(requestAdmission),
+        tls.createServerHandler(allocator), new ErrorHandler(false));
   }
 
   static void addClientHandlers(Channel channel, TlsContext tls, ByteBufAllocator allocator, Address address) {

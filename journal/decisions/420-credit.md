@@ -1,0 +1,40 @@
+# Flow control by credit
+
+## Problem
+
+Three times the load for 10 s ended 6 to 11 of 60 producers, and the quiet half waited 557 to 872 ms at p99. There were three causes:
+
+- The leader kept 300 ms of entries uncommitted ([entry 152](152-fair-overload.md)). Entries commit in order, so no fair queue could help a quiet session past them.
+- Each session guessed by itself whether to fail ([entry 167](167-prompt-overload.md)). Too many failed together.
+- A session's window counted batches, and a backlog filled them to 512 KiB. One such batch takes over 100 ms through a relay on links of 8 MB/s.
+
+## Design
+
+| Part | Rule |
+| --- | --- |
+| `CommitWindow` | Each round shows a rate, by Little's law. The limit is the best recent rate times twice the unloaded latency plus 10 ms. For 0.4 s it applies only to unreceived bytes, so replication continues through stalled flushes |
+| `CreditAllocator` | Twice that limit is divided by water-filling over the sessions' unanswered bytes. Every acknowledgement carries the level |
+| `SendWindow` | The credit, plus the bytes of the last round trip. A batch holds about 5 ms of the session's rate |
+| `BatchSender` | The timeout counts from the last acknowledgement. The buffer admits what the share commits in a quarter of it |
+
+Credit does not enforce the shares; the fair queue does. So old clients, Kafka and HTTP producers need no rule of their own, and requests did not change:
+a session that uses up its credit shows its demand by that.
+
+A timeout from the record's creation would need an exact forecast of the share, which falls whenever another session becomes busy. Counting from the last
+acknowledgement makes "overload ends no session" a rule, and leaves the forecast only to keep waits short.
+
+## What failed
+
+Simulated figures are from `BurstTest` and `FairOverloadTest`.
+
+| Attempt | Symptom | Change |
+| --- | --- | --- |
+| Sample the unloaded latency only while under 256 KiB is uncommitted | The window settled at half of what the path needed: 4.3 of 8 MB/s with records of 100 kB. After a path had become shorter, it stayed 2.6 times too large | During a backlog the queue drains to three quarters of the bytes in transit, once in eight latencies, and that round is timed |
+| Rate = uncommitted bytes / latency | After a stall many rounds commit together, and the limit doubled; quiet p99 164 ms | Divide by the time in which they were appended, if that is longer: 137 ms |
+| Batches of a quarter of the credit | A larger batch raises the unloaded latency, that the window, and that the batch | Size batches by time, and limit one session to one window |
+| Refuse any third batch that waited 0.5 s | Beside batches of 1 MiB, a session with 100 kB got 17 records to the other's 200 | Refuse only beyond twice the credit, and add the largest batch to the total: within 20% |
+| A target delay of 20 ms | Quiet p99 106 and 137 ms on two seeds | 10 ms: under 104 on three |
+
+## Results
+
+The emulated job with three readers and a burst of three times the load verified on three seeds, with all 60 producers and no election. The quiet half had a p99 of 135, 148 and 123 ms over 75 s.

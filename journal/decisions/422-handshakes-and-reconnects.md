@@ -1,0 +1,26 @@
+# Storms of handshakes and reconnects
+
+## TLS handshakes
+
+Beyond 1,024 unauthenticated connections, each new one closed the oldest, whose handshake was the furthest advanced. 3,000 clients needed about 20,000 attempts.
+
+| Option | Verdict |
+| --- | --- |
+| Close the newest instead | 1,024 idle sockets would lock everyone out |
+| Stop accepting, and let the kernel queue | The same, more slowly; and nodes wait behind clients |
+| **Queue a connection when its first bytes arrive** | Chosen. A silent socket never takes a turn |
+
+The first two were rejected by reasoning. `HandshakeQueue` starts 32 at a time, since their work runs on the loops of consensus, and the newest first, since the oldest
+clients have often given up. A started handshake is closed for another only after 3 s. With 16,384 open files, the 3,000 clients needed 4,901 attempts, in one run.
+
+A peer that sends a hello and then stalls holds one of 512 places for 3 s. Over 170 of those a second therefore delay other clients; a limit per address would end that.
+
+## Reconnects
+
+After a restart of five nodes on two processors, 2,000 producers got almost nothing for 38 to over 60 s, and nearly all sessions failed. Each waiting client kept a probe
+open at every replica, renewed it each second, pinged beside it, and looked the log up once a second. So a client that waited cost about ten times as much as one that appended.
+
+`ProbeBudget` allows a failover its 32 probes, and then one a second. With a low budget a client keeps at most two open, for 3 s and without pings. A replica answers as soon as
+it knows a leader, so this delays nothing while one is reachable. Lookups wait for a quarter of the outage so far.
+
+In one run the rate was stable after 23 s, without a failed session, but after 12 elections.
