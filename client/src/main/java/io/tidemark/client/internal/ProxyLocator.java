@@ -113,6 +113,10 @@ final class ProxyLocator {
             .sorted(Comparator.<Address, Boolean>comparing(proxy -> !list.sameHostAddresses().contains(proxy))
                 .thenComparing(proxy -> !proxy.equals(selected)))
             .forEachOrdered(candidates::add);
+        // A node lacks a running proxy for a moment after either was paused or started. Its ping decides then.
+        if (selected != null && !candidates.contains(selected) && list.sameHostAddresses().isEmpty()) {
+          candidates.addFirst(selected);
+        }
       }
       pingCandidate();
     });

@@ -14,8 +14,11 @@ import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.message.LogRequest;
+import io.tidemark.protocol.message.ProxyRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedProxy;
 import io.tidemark.simulation.invariant.CommittedLog;
 import io.tidemark.simulation.network.MessageRule;
@@ -109,6 +112,40 @@ class ReadProxyTest extends Scenario {
     runUntil("the return to the proxy", () -> reader.servingNodeId == proxy.getHostId());
     producer.appendRecord();
     reader.awaitEndOfLog();
+  }
+
+  @Test
+  void keepsItsReadersWhileTheNodesListOnlyAnotherProxy() {
+    followInRack();
+    SimulatedProxy other = cluster.addProxy(RACK, "256KiB");
+    MessageRule moves = cluster.getNetwork()
+        .addRule(frame -> frame.receiverId() == other.getHostId() && frame.message() instanceof LogRequest.Subscribe);
+    MessageRule announcements = cluster.getNetwork()
+        .addRule(
+            frame -> frame.senderId() == proxy.getHostId() && frame.message() instanceof ProxyRequest.AnnounceProxy);
+
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(moves.getMatchCount()).isZero();
+    announcements.remove();
+  }
+
+  @Test
+  void keepsItsCacheThroughALongPauseOfItself() {
+    SimulatedClient host = cluster.createClient(ClientOptions.builder());
+    var reader = new TailReader(this, SubscriptionSpec.followFrom(0).withProxy(Optional.of(proxy.getAddress())), host,
+        host.getAsyncClient());
+    producer.appendRecord();
+    reader.awaitEndOfLog();
+    proxy.pause();
+    cluster.runFor(ofSeconds(30));
+    proxy.start();
+    cluster.runFor(ofSeconds(1));
+    AtomicLong upstreamBytes = countUpstreamBytes();
+
+    assertThat(cluster.awaitResult(startRead(0, ""))).hasSize(1);
+
+    assertThat(upstreamBytes.get()).isZero();
   }
 
   @Test
