@@ -22,9 +22,6 @@ import java.util.stream.Collectors;
 final class RunContext {
   private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
-  private static final int READERS_PER_LOOP = 6;
-  /** A loop also decrypts for its readers, and with six it is saturated at the peak rate. */
-  private static final int TLS_READERS_PER_LOOP = 4;
   final Workload workload;
   final LoadOptions options;
   final Assignment assignment;
@@ -56,9 +53,9 @@ final class RunContext {
     appends = new AppendStatistics(workload, timeline);
     violations = new Violations(options.notices());
     int readerCount = assignment.selectReaders(workload).size();
-    int readersPerLoop = options.credentials().tls().isPresent() ? TLS_READERS_PER_LOOP : READERS_PER_LOOP;
+    // A loop that receives several copies of the stream saturates before the servers do.
     readerNetwork = NettyNetwork.create("bench-reader",
-        Math.clamp(Math.ceilDiv(readerCount, readersPerLoop), 1, Runtime.getRuntime().availableProcessors()));
+        Math.clamp(readerCount, 1, Runtime.getRuntime().availableProcessors()));
   }
 
   /** Returns a client with connections of its own. No append times out, so an outage shows as latency. */

@@ -116,6 +116,8 @@ final class RunLogs {
       context.logs.forEach(log -> createdNames.add(log.name()));
     }
     deleted = true;
+    // After a signal, the checks of other threads continue during this cleanup.
+    context.logs.forEach(log -> log.retention().noteConsumerRemoval());
     try {
       for (; !createdNames.isEmpty(); createdNames.removeFirst()) {
         deleteLog(createdNames.getFirst());

@@ -26,6 +26,7 @@ public final class RetentionVerifier {
   /** The floors that have passed evictable consumers, until an eviction explains them. */
   private final Map<String, Long> unexplainedFloors = new HashMap<>();
   private long highestFloorOffset;
+  private boolean consumersRemoved;
 
   /** {@code snapshotRequired} is false if the log publishes its own snapshots, or another process does. */
   public RetentionVerifier(LogVerifier log, boolean snapshotRequired) {
@@ -54,6 +55,12 @@ public final class RetentionVerifier {
     unexplainedFloors.remove(consumerName);
   }
 
+  /** Call it before the run unregisters its consumers. A floor that is reported afterwards may have passed them. */
+  public synchronized void noteConsumerRemoval() {
+    consumersRemoved = true;
+    unexplainedFloors.clear();
+  }
+
   /** After the run, checks that each evictable consumer that the floor has passed is evicted. */
   public synchronized void checkEvictions(Predicate<String> isEvicted) {
     unexplainedFloors.forEach((name, floorOffset) -> {
@@ -71,9 +78,10 @@ public final class RetentionVerifier {
   public synchronized void checkFloor(long floorOffset) {
     highestFloorOffset = Math.max(highestFloorOffset, floorOffset);
     checkpoints.forEach((name, checkpoint) -> {
-      if (floorOffset > checkpoint && evictableNames.contains(name)) {
+      boolean isPassed = floorOffset > checkpoint && !consumersRemoved;
+      if (isPassed && evictableNames.contains(name)) {
         unexplainedFloors.put(name, floorOffset);
-      } else if (floorOffset > checkpoint) {
+      } else if (isPassed) {
         log.report(Violation.FLOOR_ABOVE_CHECKPOINT, floorOffset, "consumer " + name + " is at " + checkpoint);
       }
     });

@@ -166,6 +166,17 @@ class FaultyHistoryTest {
   }
 
   @Test
+  void acceptsFloorAboveCheckpointOnceTheRunUnregistersItsConsumers() {
+    retention.noteSnapshot(20);
+    retention.noteConsumerRemoval();
+    retention.noteCheckpoint("indexer", 10);
+
+    retention.checkFloor(11);
+
+    assertViolations();
+  }
+
+  @Test
   void acceptsFloorAboveEvictableConsumerOnlyWithEviction() {
     retention.noteSnapshot(20);
     retention.noteEvictable("indexer");
