@@ -1,7 +1,7 @@
 package io.tidemark.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
+
 import io.tidemark.protocol.MalformedDataException;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
@@ -9,15 +9,26 @@ import java.lang.reflect.RecordComponent;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a record as its length followed by its components in declaration order. */
 final class RecordCodec implements Codec<Object> {
+  /** Compiling a codec takes milliseconds, which a short command or a rare message would not regain. */
+  private static final int COMPILE_USE_COUNT = 5_000;
+
   private final Constructor<?> constructor;
   private final List<Method> accessors = new ArrayList<>();
   private final List<Codec<Object>> componentCodecs = new ArrayList<>();
   private final BitSet presenceFlags = new BitSet();
 
+  private final AtomicInteger useCount = new AtomicInteger();
+
+  private volatile @Nullable CompiledComponents compiled;
+
   RecordCodec(Class<?> type) {
+
     for (RecordComponent component : type.getRecordComponents()) {
       Method accessor = component.getAccessor();
       accessor.setAccessible(true);
@@ -37,6 +48,46 @@ final class RecordCodec implements Codec<Object> {
   public void write(ByteBuf output, Object value) {
     int lengthIndex = output.writerIndex();
     output.writeInt(0);
+    CompiledComponents current = findCompiled();
+    if (current == null) {
+      writeReflectively(output, value);
+    } else {
+      current.writeComponents(output, value);
+    }
+    output.setInt(lengthIndex, output.writerIndex() - lengthIndex - Integer.BYTES);
+  }
+
+  @Override
+  public Object read(ByteBuf input) {
+    int length = ValueCodecs.readLength(input);
+    var components = new RecordInput(input, input.readerIndex() + length);
+    CompiledComponents current = findCompiled();
+    Object value = current == null ? readReflectively(components) : current.readRecord(components);
+    if (input.readerIndex() > components.endIndex()) {
+      throw new MalformedDataException(getTypeName() + " is longer than its declared " + length + " bytes");
+    }
+    input.readerIndex(components.endIndex());
+    return value;
+  }
+
+  /** Replaces reflection in all later calls. */
+  void compileComponents() {
+    try {
+      compiled = new CompiledComponents(constructor, componentCodecs);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot compile the codec of " + getTypeName(), e);
+    }
+  }
+
+  private @Nullable CompiledComponents findCompiled() {
+    if (compiled == null && useCount.incrementAndGet() == COMPILE_USE_COUNT) {
+      // The caller is usually an event loop. No result depends on when this ends.
+      ForkJoinPool.commonPool().execute(this::compileComponents);
+    }
+    return compiled;
+  }
+
+  private void writeReflectively(ByteBuf output, Object value) {
     try {
       for (int index = 0; index < accessors.size(); index++) {
         if (!presenceFlags.get(index)) {
@@ -46,27 +97,14 @@ final class RecordCodec implements Codec<Object> {
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("cannot read the components of " + value.getClass(), e);
     }
-    output.setInt(lengthIndex, output.writerIndex() - lengthIndex - Integer.BYTES);
   }
 
-  @Override
-  public Object read(ByteBuf input) {
-    int length = ValueCodecs.readLength(input);
-    int endIndex = input.readerIndex() + length;
+  private Object readReflectively(RecordInput input) {
     Object[] components = new Object[componentCodecs.size()];
     for (int index = 0; index < components.length; index++) {
-      if (presenceFlags.get(index)) {
-        components[index] = input.readerIndex() < endIndex;
-        continue;
-      }
-      // Zero bytes decode to the zero or empty value of every type.
-      ByteBuf source = input.readerIndex() < endIndex ? input : Unpooled.wrappedBuffer(new byte[Long.BYTES]);
-      components[index] = componentCodecs.get(index).read(source);
+      components[index] =
+          presenceFlags.get(index) ? input.hasComponent() : componentCodecs.get(index).read(input.selectSource());
     }
-    if (input.readerIndex() > endIndex) {
-      throw new MalformedDataException(getTypeName() + " is longer than its declared " + length + " bytes");
-    }
-    input.readerIndex(endIndex);
     try {
       return constructor.newInstance(components);
     } catch (ReflectiveOperationException e) {

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.protocol.MalformedDataException;
 import io.tidemark.protocol.message.Message;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -38,6 +40,24 @@ class MessageCodecTest {
     }
   }
 
+  @ParameterizedTest
+  @MethodSource("findMessageTypes")
+  void compiledCodecMatchesTheReflectiveOneForEveryDeclaredLength(Class<?> messageType) {
+    var reflective = new RecordCodec(messageType);
+    var compiled = new RecordCodec(messageType);
+    compiled.compileComponents();
+    Object message = new MessageGenerator(1).generateValue(messageType);
+    byte[] encoding = reflective.encode(message);
+
+    assertThat(compiled.encode(message)).isEqualTo(encoding);
+    // An earlier release ends the record before a component, and a later one adds bytes.
+    for (int length = 0; length <= Math.min(200, encoding.length); length++) {
+      byte[] resized = ByteBuffer.wrap(Arrays.copyOf(encoding, Integer.BYTES + length)).putInt(length).array();
+      assertThat(reencode(compiled, resized)).isEqualTo(reencode(reflective, resized));
+    }
+    assertThat(reencode(compiled, encoding)).isEqualTo(HexFormat.of().formatHex(encoding));
+  }
+
   @Property(seed = "1")
   void rejectsEveryTruncatedMessage(@ForAll long seed, @ForAll @Positive int length) {
     byte[] encoding = generateEncoding(seed);
@@ -56,6 +76,14 @@ class MessageCodecTest {
 
     if (failure != null) {
       assertThat(failure).isInstanceOf(MalformedDataException.class);
+    }
+  }
+
+  private static String reencode(Codec<Object> codec, byte[] encoding) {
+    try {
+      return HexFormat.of().formatHex(codec.encode(codec.decode(encoding)));
+    } catch (MalformedDataException e) {
+      return e.getMessage();
     }
   }
 
