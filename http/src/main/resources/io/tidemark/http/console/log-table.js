@@ -17,7 +17,10 @@ export function createLogTable(rows) {
 }
 
 function createNameCell(log) {
-  return createHtml('div', { class: 'inline' }, createHtml('a', { href: `#/logs/${log.name}` }, createClippedText(log.name)),
+  // Only the log's own name is clipped, so that a partition's number stays visible.
+  const baseName = log.partitions ? log.log : log.name;
+  return createHtml('div', { class: 'inline' },
+    createHtml('a', { class: 'log-name', href: `#/logs/${log.name}` }, createClippedText(baseName), log.name.slice(baseName.length)),
     log.partitions && createHtml('a', { class: 'muted', href: formatListUrl({ name: log.log }) }, `of ${log.partitions} partitions`));
 }
 

@@ -1,8 +1,8 @@
-// The list of logs and partitions. Only one page of them is queried, unless the user asks for the fullest of all.
+// The list of logs and partitions. Only one page of them is queried, unless the user asks for the fullest or busiest of all.
 
 import { sendRequest, startPolling, streamLines } from './api.js';
 import { createCard, createHtml, createNote } from './dom.js';
-import { formatClock, formatCount, formatDuration, formatInteger } from './format.js';
+import { formatClock, formatCount, formatDuration, formatInteger, formatSize } from './format.js';
 import { formatListUrl, formatQuery, formatRecordsUrl } from './links.js';
 import { createLogTable } from './log-table.js';
 
@@ -13,6 +13,11 @@ const MAX_ANSWER_AGE_MILLIS = 20_000;
 /** Ranking wakes every idle log, so the time between two rankings grows with their number. */
 const RANKING_MILLIS_PER_LOG = 10;
 const TYPING_DELAY_MILLIS = 200;
+/** By the parameter 'order': its label, and the value by which a line of retention is ranked. */
+const RANKINGS = new Map([
+  ['use', { label: 'Fullest', getValue: (line) => (line.error ? Number.MAX_VALUE : line.used_bytes / line.budget_bytes) }],
+  ['rate', { label: 'Busiest', getValue: (line) => line.append_bytes_per_second ?? -1 }],
+]);
 
 /** parameters has search, order, node, name, and in 'after' the last name of each earlier page. */
 export function showLogsPage(page, parameters, pageSignal) {
@@ -20,7 +25,7 @@ export function showLogsPage(page, parameters, pageSignal) {
   const search = createHtml('input',
     { id: 'log-search', type: 'search', placeholder: 'Search', 'aria-label': 'Search logs', value: parameters.get('search') });
   const order = createHtml('select', { id: 'log-order', 'aria-label': 'Order' }, createHtml('option', { value: '' }, 'By name'),
-    createHtml('option', { value: 'use', selected: parameters.get('order') === 'use' }, 'Fullest first'));
+    [...RANKINGS].map(([value, { label }]) => createHtml('option', { value, selected: parameters.get('order') === value }, `${label} first`)));
   const card = createCard('logs', [name ? `Partitions of ${name}` : 'Logs', node && ` on node ${node}`],
     name && createHtml('a', { class: 'button', href: formatRecordsUrl(name) }, 'Records'),
     (node || name) && createHtml('a', { class: 'button', href: formatListUrl() }, 'All logs'), search, order);
@@ -38,7 +43,7 @@ export function showLogsPage(page, parameters, pageSignal) {
     controller.abort();
     controller = new AbortController();
     const signal = AbortSignal.any([pageSignal, controller.signal]);
-    if (order.value === 'use') showFullestLogs(card, filter, signal);
+    if (RANKINGS.has(order.value)) showRankedLogs(card, filter, RANKINGS.get(order.value), signal);
     else showLogsByName(card, filter, cursors, signal);
   };
   search.addEventListener('input', () => {
@@ -110,41 +115,52 @@ function showLogsByName(card, filter, cursors, signal) {
     if (totalCount === 0) return createEmptyNote(filter);
     return [createLogTable(rows), createHtml('div', { class: 'pager' },
       createNote(logs.length > 0 ? `${formatInteger(firstIndex + 1)}–${formatInteger(endIndex)}` : 'No more',
-        ` of ${formatCount(totalCount, filter.name ? 'partition' : 'log')}`),
+        ` of ${formatCount(totalCount, filter.name ? 'partition' : 'log')}`,
+        rows.length === totalCount && describeTotalRate(rows.map((row) => row.retention))),
       createHtml('button', { id: 'previous-page', disabled: firstIndex === 0 }, 'Previous'),
       createHtml('button', { id: 'next-page', disabled: endIndex >= totalCount, 'data-after': logs.at(-1)?.name }, 'Next'))];
   }, signal);
 }
 
-/** All logs are ranked from time to time. The rows of the fullest are refreshed like those of any page. */
-function showFullestLogs(card, filter, signal) {
-  const getUse = (line) => (line.error ? Number.MAX_VALUE : line.used_bytes / line.budget_bytes);
-  let fullest = [];
+/** All logs are ranked from time to time. The rows of the highest are refreshed like those of any page. */
+function showRankedLogs(card, filter, { label, getValue }, signal) {
+  let highest = [];
   let rankedCount = 0;
   let rankedMillis;
+  let totalRateText = '';
   const getIntervalMillis = () => Math.max(REFRESH_MILLIS, RANKING_MILLIS_PER_LOG * rankedCount);
-  const getIds = () => fullest.map((line) => line.log_id);
-  const getQuery = () => (fullest.length > 0 ? { ids: getIds() } : { limit: 0 });
+  const getIds = () => highest.map((line) => line.log_id);
+  const getQuery = () => (highest.length > 0 ? { ids: getIds() } : { limit: 0 });
   const list = pollLogs(card, getQuery, (_, rows) => {
     if (rankedMillis && rankedCount === 0) return createEmptyNote(filter);
-    const getRowUse = (row) => getUse(row.retention ?? fullest.find((line) => line.log_id === row.log.log_id) ?? { error: true });
-    return [createLogTable(rows.sort((left, right) => getRowUse(right) - getRowUse(left))),
+    const getRowValue = (row) => getValue(row.retention ?? highest.find((line) => line.log_id === row.log.log_id) ?? { error: true });
+    return [createLogTable(rows.sort((left, right) => getRowValue(right) - getRowValue(left))),
       createHtml('div', { class: 'pager' }, createNote(rankedMillis
-        ? `As of ${formatClock(rankedMillis)} UTC, the fullest of ${formatCount(rankedCount, 'log')}; ranked every `
+        ? `As of ${formatClock(rankedMillis)} UTC, the ${label.toLowerCase()} of ${formatCount(rankedCount, 'log')}${totalRateText}; ranked every `
           + formatDuration(getIntervalMillis())
         : `Ranking: ${formatCount(rankedCount, 'log')} so far`))];
   }, signal);
   startPolling(async () => {
     let candidates = [];
     let queriedCount = 0;
+    const rateLines = [];
     await streamLines(formatPath('retention', filter), signal, (lines) => {
       queriedCount += lines.length;
-      candidates = [...candidates, ...lines].sort((left, right) => getUse(right) - getUse(left)).slice(0, PAGE_SIZE);
-      if (!rankedMillis) [fullest, rankedCount] = [candidates, queriedCount];
+      lines.forEach((line) => rateLines.push({ append_bytes_per_second: line.append_bytes_per_second }));
+      candidates = [...candidates, ...lines].sort((left, right) => getValue(right) - getValue(left)).slice(0, PAGE_SIZE);
+      if (!rankedMillis) [highest, rankedCount] = [candidates, queriedCount];
     });
-    [fullest, rankedCount, rankedMillis] = [candidates, queriedCount, Date.now()];
+    [highest, rankedCount, rankedMillis] = [candidates, queriedCount, Date.now()];
+    totalRateText = describeTotalRate(rateLines);
     list.refresh();
   }, getIntervalMillis, signal, () => {});
+}
+
+/** A log that has not answered makes the sum a lower bound. */
+function describeTotalRate(lines) {
+  const rates = lines.map((line) => line?.append_bytes_per_second).filter((rate) => typeof rate === 'number');
+  const total = formatSize(rates.reduce((sum, rate) => sum + rate, 0));
+  return rates.length === 0 ? '' : `, appending ${rates.length < lines.length ? 'at least ' : ''}${total}/s in total`;
 }
 
 function createEmptyNote(filter) {
