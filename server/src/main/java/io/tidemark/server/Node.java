@@ -7,6 +7,7 @@ import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ProxyInfo;
 import io.tidemark.server.cluster.NodeDirectory;
 import io.tidemark.server.config.NodeConfig;
+import io.tidemark.server.loop.EventLoopContext;
 import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.metadata.MetadataLog;
@@ -148,6 +149,11 @@ public final class Node {
   /** Starts to record the history of each replica. */
   public void startHistory() {
     HistoryRecorder.startRecorders(replicas);
+  }
+
+  /** Returns how often the replicas have run. The result is exact only if one thread runs all event loops. */
+  public long countReplicaTurns() {
+    return replicas.getLoopContexts().stream().mapToLong(EventLoopContext::getReplicaTurnCount).sum();
   }
 
   public NodeResources getResources() {

@@ -39,7 +39,8 @@ public interface EventLoop extends Executor {
 
   /**
    * Lets the loop start an iteration at most once per {@code intervalNanos}, so that the input and tasks that arrive
-   * meanwhile share one wakeup and one write per connection. 0, the initial value, adds no delay.
+   * meanwhile share one wakeup and one write per connection. 0, the initial value, adds no delay. May be called
+   * from any thread.
    */
   default void setMinIterationInterval(long intervalNanos) {}
 

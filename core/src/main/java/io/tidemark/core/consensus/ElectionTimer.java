@@ -69,6 +69,13 @@ final class ElectionTimer {
     schedule(State.FOLLOWING, timeouts.getElectionTimeoutNanos());
   }
 
+  /** Lets the election timeout of a known leader end after {@code delayNanos}. */
+  void postponeTimeout(long delayNanos) {
+    if (state == State.FOLLOWING) {
+      schedule(State.FOLLOWING, delayNanos);
+    }
+  }
+
   /** Called when this replica's own leadership begins or ends. The random timeout lets the others campaign first. */
   void onOwnLeadershipChanged() {
     resetBackoff();

@@ -18,6 +18,9 @@ public interface FailureDetector {
   /** Returns whether a watched peer has disconnected or left its probes unanswered. A new peer is not down yet. */
   boolean isDown(int nodeId);
 
+  /** Returns the time since the node's last frame of any log, or {@link Long#MAX_VALUE}. */
+  long getSilenceNanos(int nodeId);
+
   /** Returns whether a peer's answer to a probe is overdue. If so, the host requests a drain once it arrives. */
   boolean watchOverdueAnswer(int nodeId);
 

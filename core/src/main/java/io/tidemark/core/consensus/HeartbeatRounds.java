@@ -19,6 +19,7 @@ final class HeartbeatRounds {
   private long confirmedRound;
   private long lastConfirmationNanos;
   private long nextRoundNanos;
+  private long lastRoundNanos;
 
   HeartbeatRounds(ConsensusContext context, ReadBarriers ownBarriers) {
     this.context = context;
@@ -54,13 +55,21 @@ final class HeartbeatRounds {
     return (round - confirmedRound) * getIntervalNanos();
   }
 
-  private long getIntervalNanos() {
+  long getIntervalNanos() {
     return context.config().timeouts().getHeartbeatIntervalNanos(context.host().isCoalescing());
   }
 
   /** Makes the next round due now. */
   void requestRound() {
     nextRoundNanos = context.getNanoTime();
+  }
+
+  /** Restarts the interval after a turn's {@link #startRoundIfDue}, unless a confirmation could then come too late. */
+  void postponeRound() {
+    long now = context.getNanoTime();
+    if (now + 2 * getIntervalNanos() - lastRoundNanos < context.config().timeouts().getQuorumTimeoutNanos()) {
+      nextRoundNanos = now + getIntervalNanos();
+    }
   }
 
   void addReadRequest(int nodeId, long nonce, long requestId) {
@@ -73,6 +82,7 @@ final class HeartbeatRounds {
     boolean isDue = now - nextRoundNanos >= 0 || isFirstRequestWaitingForNextRound();
     if (isDue) {
       round++;
+      lastRoundNanos = now;
       nextRoundNanos = now + getIntervalNanos();
     }
     return isDue;

@@ -37,6 +37,8 @@ public final class Leader {
   private long nextAnnouncementNanos;
   private long commitWindowBytes;
   private long quorumRoundTripNanos;
+  /** The last entry at the end of the previous turn. */
+  private long lastTurnIndex;
   /** Set once a membership in which this node is no voter is committed. */
   private boolean leaving;
 
@@ -199,8 +201,8 @@ public final class Leader {
   /**
    * Returns whether an active majority has answered recently. Stepping down lets the other voters elect a successor,
    * but under overload it only adds an election. So the timeout is longer if this leader has sent its heartbeats late,
-   * or if too few followers to elect a successor were responsive when a majority last answered. No safety rule depends
-   * on it.
+   * if the replies may be queued, or if too few followers to elect a successor were responsive when a majority last
+   * answered. No safety rule depends on it.
    */
   boolean hasQuorum() {
     long confirmationNanos = rounds.getLastConfirmationNanos();
@@ -212,7 +214,7 @@ public final class Leader {
     }
     boolean hasSentLate = rounds.getUnconfirmedRoundsNanos() < timeoutNanos * 3 / 4;
     return silenceNanos < config.timeouts().getOverloadQuorumTimeoutNanos()
-        && (hasSentLate || !hadResponsiveQuorumOfFollowers(confirmationNanos));
+        && (hasSentLate || !hadResponsiveQuorumOfFollowers(confirmationNanos) || mayRepliesBeQueued());
   }
 
   /** Returns whether a hung disk keeps this leader from committing or from deleting segments. */
@@ -286,8 +288,13 @@ public final class Leader {
   /** Of the reports of one entry, usually only the one that completes the majority leaves anything to do. */
   private boolean hasWorkAfterReport(Replicator replicator) {
     return !replicator.hasSentEverything() || planner.isRelaying() || transfer.isInProgress()
-        || membershipChange.isInProgress() || findQuorumDurableIndex() > log.getCommittedPrefix().index()
+        || membershipChange.isInProgress() || isCommitDue()
         || (!rounds.isSettled() && findQuorumRound() > rounds.getConfirmedRound());
+  }
+
+  /** Returns whether the durable points of a majority are beyond the commit point. */
+  boolean isCommitDue() {
+    return findQuorumDurableIndex() > log.getCommittedPrefix().index();
   }
 
   private long findQuorumDurableIndex() {
@@ -327,7 +334,7 @@ public final class Leader {
     }
     // An entry of an earlier term can be overwritten even if a majority holds it (Raft, section 5.4.2).
     if (position.term() == log.getTerm()) {
-      log.advanceCommit(new CommitPoint(position), position);
+      log.advanceCommitInTurn(new CommitPoint(position), position);
     }
   }
 
@@ -345,6 +352,7 @@ public final class Leader {
       replicator.sendEntries(commitWindowBytes);
       replicator.sendHeartbeat(rounds.getRound(), startsRound);
     }
+    postponeHeartbeats();
     planner.finishTurn();
     sendAnnouncements();
     if (!rounds.isSettled()) {
@@ -352,6 +360,20 @@ public final class Leader {
     }
     rounds.answerReadRequests(termStartIndex);
     transfer.continueTransfer();
+  }
+
+  /** While many logs compete, new entries and their reports stand in for a round of heartbeats. */
+  private void postponeHeartbeats() {
+    long lastIndex = log.getTail().getIndex();
+    if (lastIndex == lastTurnIndex) {
+      return;
+    }
+    lastTurnIndex = lastIndex;
+    if (context.host().isCoalescing() && replicators.values().stream()
+        .allMatch(
+            replicator -> replicator.hasSentEverything() && replicator.hasReportedWithin(rounds.getIntervalNanos()))) {
+      rounds.postponeRound();
+    }
   }
 
   void close() {
@@ -370,6 +392,12 @@ public final class Leader {
     Replicator replicator = Objects.requireNonNull(replicators.get(nodeId));
     return replicator.hadContactWithin(timeoutNanos)
         && (replicator.isActive() || unanimousNonces.contains(replicator.getNonce()));
+  }
+
+  /** Returns whether many logs compete, and the nodes of a majority deliver the messages of others. */
+  private boolean mayRepliesBeQueued() {
+    return context.host().isCoalescing() && log.getMembership().isQuorum(voter -> voter == config.nodeId()
+        || context.host().getFailureDetector().getSilenceNanos(voter) < config.timeouts().getElectionTimeoutNanos());
   }
 
   private boolean hadResponsiveQuorumOfFollowers(long nanoTime) {

@@ -32,6 +32,20 @@ final class LeaderContact {
     return context.getNanoTime() - contactNanos;
   }
 
+  /**
+   * Returns how much longer to wait for a leader that has been silent for {@code timeoutNanos}, or 0. While many logs
+   * compete and the leader's node delivers the messages of others, this log's are probably queued, and an election
+   * would only add load. The wait is bounded, because the leader's replica or its event loop may have stopped.
+   */
+  long findBacklogWaitNanos(long timeoutNanos) {
+    if (!context.host().isCoalescing() || getSilenceNanos() < timeoutNanos || getLeaderId() == 0) {
+      return 0;
+    }
+    long nodeSilenceNanos = context.host().getFailureDetector().getSilenceNanos(getLeaderId());
+    return Math.max(0, Math.min(timeoutNanos - nodeSilenceNanos,
+        context.config().timeouts().getOverloadQuorumTimeoutNanos() - getSilenceNanos()));
+  }
+
   void resetSilence() {
     contactNanos = context.getNanoTime();
   }

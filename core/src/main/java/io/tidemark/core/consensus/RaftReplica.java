@@ -372,6 +372,7 @@ public final class RaftReplica {
    * @param appendEntries runs after committed entries are applied, and may append through {@link #getLeader()}
    */
   public void drain(Runnable appendEntries) {
+    log.planFlush();
     updateRole();
     if (leader != null) {
       leader.advanceCommit();
@@ -413,6 +414,10 @@ public final class RaftReplica {
     }
     if (leader != null) {
       return;
+    }
+    long waitNanos = contact.findBacklogWaitNanos(config.timeouts().getElectionTimeoutNanos());
+    if (waitNanos > 0) {
+      election.getTimer().postponeTimeout(waitNanos);
     }
     Optional<VoteTally> tally = election.findWonTally();
     if (tally.isPresent()) {
@@ -481,11 +486,20 @@ public final class RaftReplica {
   private void onFlushCompleted() {
     guard.refresh();
     election.onFlushCompleted();
-    context.host().requestDrain();
+    if (!context.host().isCoalescing() || !guard.isActive() || getLeaderId() == 0
+        || getWatermarks().getCommit().getIndex() >= getWatermarks().getDurable().getIndex()
+        || (leader != null && leader.isCommitDue())) {
+      context.host().requestDrain();
+    } else if (leader == null) {
+      // The commit of the flushed entries causes a turn, and only this report cannot wait for it.
+      contact.sendProgress(isCoalescingWithoutReaders());
+    }
   }
 
   private boolean hasLiveLeader() {
-    return getLeaderId() != 0 && getLeaderSilenceNanos() < config.timeouts().getLiveLeaderTimeoutNanos();
+    long timeoutNanos = config.timeouts().getLiveLeaderTimeoutNanos();
+    return getLeaderId() != 0
+        && (getLeaderSilenceNanos() < timeoutNanos || contact.findBacklogWaitNanos(timeoutNanos) > 0);
   }
 
   void stepDown(String reason) {

@@ -47,6 +47,14 @@ public interface ReplicaHost {
   /** Returns whether many logs compete for the host, so that fewer messages are worth more than an earlier one. */
   boolean isCoalescing();
 
+  /**
+   * Returns whether this turn belongs to a tick, in which the host's leaders send together, or the host has no ticks.
+   * If neither, the host drains at the next tick.
+   */
+  default boolean pollTick() {
+    return true;
+  }
+
   /** Returns the newest format that every node of the cluster is known to read. It never decreases. */
   default int getClusterFormat() {
     return FormatVersion.CURRENT;

@@ -59,6 +59,8 @@ final class ReplicaLog {
   private HardState hardState;
   private HardState durableHardState;
   private boolean flushRequired;
+  /** Whether the running turn has yet to call {@link #startFlush}, so that a write needs no further turn. */
+  private boolean flushPlanned;
   private long unflushedBytes;
   private long bytesSinceFlushStart;
   private boolean closed;
@@ -236,16 +238,30 @@ final class ReplicaLog {
 
   /** Learns a commit point from a log that is known to equal this one up to {@code matched}. */
   void advanceCommit(CommitPoint commit, LogPosition matched) {
-    watermarks.advanceCommit(commit);
-    LogPosition prefix = commit.position().min(matched);
-    if (prefix.index() > committedPrefix.index()) {
-      committedPrefix = prefix;
+    if (advanceCommitInTurn(commit, matched)) {
       host.requestDrain();
     }
   }
 
+  /** Like {@link #advanceCommit}, in a turn that has yet to apply entries. Returns whether more are committed. */
+  boolean advanceCommitInTurn(CommitPoint commit, LogPosition matched) {
+    watermarks.advanceCommit(commit);
+    LogPosition prefix = commit.position().min(matched);
+    boolean hasAdvanced = prefix.index() > committedPrefix.index();
+    if (hasAdvanced) {
+      committedPrefix = prefix;
+    }
+    return hasAdvanced;
+  }
+
+  /** Announces that the running turn will call {@link #startFlush}. */
+  void planFlush() {
+    flushPlanned = true;
+  }
+
   /** Starts one flush for all writes since the last one, if there are any. */
   void startFlush(Runnable onDurable) {
+    flushPlanned = false;
     if (!flushRequired) {
       return;
     }
@@ -333,6 +349,8 @@ final class ReplicaLog {
 
   private void requireFlush() {
     flushRequired = true;
-    host.requestDrain();
+    if (!flushPlanned) {
+      host.requestDrain();
+    }
   }
 }

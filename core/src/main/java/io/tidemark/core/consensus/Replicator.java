@@ -38,6 +38,8 @@ final class Replicator implements EntrySender.Destination {
   private LogPosition lastSent;
   private long sentCommitIndex;
   private boolean commitNoticeOptional;
+  /** Whether a commit notice waits for the next tick, whose entries may carry it. */
+  private boolean commitNoticeScheduled;
   private boolean probing;
   private long lastAdvanceNanos;
   private long flushWaitNanos;
@@ -62,7 +64,7 @@ final class Replicator implements EntrySender.Destination {
 
   FollowerStatus getStatus() {
     return new FollowerStatus(nodeId, nonce, active, wasResponsiveSince(context.getNanoTime()), durable,
-        flushWaitNanos >= FollowerStatus.HUNG_FLUSH_NANOS);
+        flushWaitNanos >= FollowerStatus.HUNG_FLUSH_NANOS, !probing);
   }
 
   /** Returns whether the last reply came later than an election timeout before {@code nanoTime}. */
@@ -130,7 +132,8 @@ final class Replicator implements EntrySender.Destination {
   /** Returns whether the follower has been sent every entry, and the commit point unless that can wait. */
   boolean hasSentEverything() {
     return !probing && sender.getNextIndex() > log.getTail().getIndex()
-        && (commitNoticeOptional || log.getWatermarks().getCommit().getIndex() <= sentCommitIndex);
+        && (commitNoticeOptional || commitNoticeScheduled
+            || log.getWatermarks().getCommit().getIndex() <= sentCommitIndex);
   }
 
   /** A delayed message of an earlier run must not get an entry, which would supersede the present run. */
@@ -279,7 +282,10 @@ final class Replicator implements EntrySender.Destination {
     CommitPoint commit = log.getWatermarks().getCommit();
     // A follower that is behind gets the commit point with its next entries.
     boolean hasNews = Math.min(commit.getIndex(), sender.getNextIndex() - 1) > sentCommitIndex;
-    if (replyRequired || (!commitNoticeOptional && hasNews && getStatus().responsive())) {
+    boolean needsNotice =
+        !replyRequired && !commitNoticeOptional && hasNews && wasResponsiveSince(context.getNanoTime());
+    commitNoticeScheduled = needsNotice && !context.host().pollTick();
+    if (replyRequired || (needsNotice && !commitNoticeScheduled)) {
       sentCommitIndex = commit.getIndex();
       Map<Integer, Long> nonces = replyRequired ? context.outbox().copyMemberNonces() : Map.of();
       context.outbox().send(nodeId, new ConsensusMessage.Heartbeat(commit.position(), round, replyRequired, nonces));

@@ -137,7 +137,7 @@ public final class Replica {
       Sequencer.refuse(proposal, createNotLeaderFailure());
     } else {
       current.addProposal(proposal);
-      // While a round is uncommitted, its commit causes the turn.
+      // Otherwise the commit of the uncommitted round, or the next tick, causes the turn.
       if (!host.isCoalescing() || current.isRoundDue(true)) {
         host.requestDrain();
       }

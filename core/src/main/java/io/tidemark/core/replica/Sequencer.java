@@ -136,13 +136,13 @@ final class Sequencer {
     });
   }
 
-  /** Returns whether the queued proposals need not wait for the commit of an earlier round. */
+  /** Returns whether the queued proposals need wait neither for the commit of an earlier round nor for a tick. */
   boolean isRoundDue(boolean isCoalescing) {
     long maxRounds = (isCoalescing ? MAX_COALESCING_ROUNDS_IN_FLIGHT : MAX_ROUNDS_IN_FLIGHT)
         + leader.getQuorumRoundTripNanos() / ROUND_TRIP_NANOS_PER_ROUND;
     // A round of this size starts without waiting, so that a long round trip does not limit throughput.
-    return window.getRoundCount() < maxRounds
-        || queue.getQueuedBytes() >= Math.min(leader.getMaxMessageBytes(), window.getLimitBytes()) / 2;
+    return queue.getQueuedBytes() >= Math.min(leader.getMaxMessageBytes(), window.getLimitBytes()) / 2
+        || (window.getRoundCount() < maxRounds && host.pollTick());
   }
 
   /** Appends the queued proposals, if it is time for a round. */

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 /** A failure detector whose peers are up unless a test says otherwise. Its probes never end. */
 final class FakeFailureDetector implements FailureDetector {
+  long nodeSilenceNanos = Long.MAX_VALUE;
   final Set<Integer> downNodeIds = new HashSet<>();
   final Set<Integer> drainedNodeIds = new HashSet<>();
   final Set<Integer> suspectedNodeIds = new HashSet<>();
@@ -24,6 +25,11 @@ final class FakeFailureDetector implements FailureDetector {
   @Override
   public boolean isDown(int nodeId) {
     return downNodeIds.contains(nodeId);
+  }
+
+  @Override
+  public long getSilenceNanos(int nodeId) {
+    return nodeSilenceNanos;
   }
 
   @Override

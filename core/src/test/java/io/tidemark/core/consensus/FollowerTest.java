@@ -31,6 +31,32 @@ class FollowerTest extends ReplicaFixture {
   }
 
   @Test
+  void reportsAFlushWithoutATurnWhileItCoalesces() {
+    host.coalescing = true;
+    receiveEntries(2, 1, NO_COMMIT, createEntries(1, 1, 1).subList(2, 3));
+
+    storage.completeOldestFlush();
+
+    assertThat(host.takeDrainRequest()).isFalse();
+    assertThat(host.takeEffects()).satisfiesExactly(effect -> assertThat(effect).isEqualTo("mark 3@1"),
+        effect -> assertThat(effect).startsWith("to 2: term=1 progress received=3 durable=3@1"));
+  }
+
+  @Test
+  void postponesItsCampaignForABoundedTimeWhileTheLeadersNodeSendsForOtherLogs() {
+    host.coalescing = true;
+    host.getFailureDetector().nodeSilenceNanos = 0;
+
+    for (int count = 0; count < 7; count++) {
+      advanceTime(ELECTION_TIMEOUT);
+      assertThat(raft.getLeaderId()).isEqualTo(2);
+    }
+    advanceTime(ELECTION_TIMEOUT);
+
+    assertThat(raft.getLeaderId()).isZero();
+  }
+
+  @Test
   void answersHeartbeatAndAppliesCommittedEntriesWhileItsFlushStalls() {
     receiveEntries(2, 1, NO_COMMIT, createEntries(1, 1, 1).subList(2, 3));
 

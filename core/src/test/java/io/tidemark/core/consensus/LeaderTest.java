@@ -66,6 +66,21 @@ class LeaderTest extends ReplicaFixture {
   }
 
   @Test
+  void requestsATurnForItsOwnFlushOnlyIfThatCommitsWhileItCoalesces() {
+    commitTermStart();
+    host.coalescing = true;
+    appendEntry(0);
+    appendEntry(0);
+
+    storage.completeOldestFlush();
+    assertThat(host.takeDrainRequest()).isFalse();
+
+    List.of(2, 3).forEach(nodeId -> receiveMessage(nodeId, 2, createProgress(5, createPosition(5, 2), 1)));
+    storage.completeOldestFlush();
+    assertThat(host.takeDrainRequest()).isTrue();
+  }
+
+  @Test
   void countsNoReceivedEntryAsDurable() {
     commitTermStart();
     appendEntry(0);

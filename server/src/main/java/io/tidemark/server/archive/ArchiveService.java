@@ -11,15 +11,16 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.service.EntryListener;
 import io.tidemark.server.service.ReplicaAccess;
-import io.tidemark.server.service.ReplicaService;
+
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The archive's work on one running replica. A log without {@code archive-uri} gives it none. */
-public final class ArchiveService implements ReplicaService {
+public final class ArchiveService implements EntryListener {
   private final ArchiveAccess archive;
   private final ReplicaAccess replica;
   private final ArchiveUploader uploader;

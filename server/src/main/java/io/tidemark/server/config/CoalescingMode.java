@@ -1,7 +1,7 @@
 package io.tidemark.server.config;
 
-/** When an event loop trades latency for larger batches. */
+/** When a node trades latency for larger batches. */
 public enum CoalescingMode {
-  /** While many of its logs append. */
+  /** While many logs of the node append. */
   AUTO, ALWAYS, OFF
 }

@@ -53,6 +53,11 @@ public final class ReplicaFailureDetector implements FailureDetector {
   }
 
   @Override
+  public long getSilenceNanos(int nodeId) {
+    return health.getActivity().getSilenceNanos(nodeId, eventLoop.getNanoTime());
+  }
+
+  @Override
   public boolean watchOverdueAnswer(int nodeId) {
     return health.watchOverdueAnswer(nodeId, sleepListener);
   }

@@ -14,6 +14,7 @@ import io.tidemark.server.peer.PeerLinks;
 import io.tidemark.server.runtime.CampaignLimiter;
 import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.server.runtime.NodeEnvironment;
+import io.tidemark.server.runtime.RoundScheduler;
 import io.tidemark.transport.EventLoop;
 import io.tidemark.transport.Network;
 import java.time.Duration;
@@ -34,24 +35,27 @@ public final class EventLoopContext {
   private final SplittableRandom random;
   private final AsyncClient client;
   private final CoalescingPolicy coalescing;
+  private final RoundScheduler roundScheduler;
   private final CampaignLimiter campaignLimiter;
   private final Meters meters = new Meters();
   private final PeerLinks peerLinks;
   private long replicaTurnCount;
 
   EventLoopContext(NodeConfig config, NodeEnvironment environment, NodeDirectory nodeDirectory, ClusterClock clock,
-      int eventLoopIndex) {
-    this(config, environment.network(), nodeDirectory, clock, environment.network().getEventLoops().get(eventLoopIndex),
+      CoalescingPolicy coalescing, int eventLoopIndex) {
+    this(config, environment.network(), nodeDirectory, clock, coalescing,
+        environment.network().getEventLoops().get(eventLoopIndex),
         eventLoopIndex, environment.random().nextLong());
   }
 
   private EventLoopContext(NodeConfig config, Network network, NodeDirectory nodeDirectory, ClusterClock clock,
-      EventLoop eventLoop, int eventLoopIndex, long seed) {
+      CoalescingPolicy coalescing, EventLoop eventLoop, int eventLoopIndex, long seed) {
     this.config = config;
     this.network = network;
     this.nodeDirectory = nodeDirectory;
     this.eventLoop = eventLoop;
-    coalescing = new CoalescingPolicy(config.coalescing(), eventLoop::setMinIterationInterval);
+    this.coalescing = coalescing;
+    roundScheduler = new RoundScheduler(eventLoop, coalescing);
     campaignLimiter = new CampaignLimiter(eventLoop::getNanoTime, config.getTimeouts().getElectionTimeoutNanos());
     random = new SplittableRandom(seed);
     ClientOptions options = ClientOptions.builder().rack(config.getOwnNode().rack()).useProxies(false)
@@ -66,7 +70,7 @@ public final class EventLoopContext {
    * closes its client.
    */
   public EventLoopContext createPrivateContext(ClusterClock clock) {
-    return new EventLoopContext(config, network, nodeDirectory, clock, network.addPrivateEventLoop(), 0,
+    return new EventLoopContext(config, network, nodeDirectory, clock, coalescing, network.addPrivateEventLoop(), 0,
         random.nextLong());
   }
 
@@ -108,6 +112,11 @@ public final class EventLoopContext {
     return campaignLimiter;
   }
 
+  public RoundScheduler getRoundScheduler() {
+    return roundScheduler;
+  }
+
+  /** Returns the policy that all event loops of the node share. */
   public CoalescingPolicy coalescing() {
     return coalescing;
   }

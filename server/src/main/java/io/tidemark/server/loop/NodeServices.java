@@ -8,6 +8,7 @@ import io.tidemark.server.peer.PeerHealth;
 import io.tidemark.server.peer.PeerProbes;
 import io.tidemark.server.runtime.ArchiveResources;
 import io.tidemark.server.runtime.BackgroundReadLimiter;
+import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.server.runtime.FetchRanges;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.NodeResources;
@@ -32,8 +33,10 @@ public record NodeServices(List<EventLoopContext> loops, EventLoopContext servic
     EventLoop timerLoop = eventLoops.getFirst();
     var nodeDirectory = new NodeDirectory(config);
     var clock = new ClusterClock(timerLoop::getNanoTime, timerLoop::getTimeMillis);
+    var coalescing = new CoalescingPolicy(config.coalescing(),
+        intervalNanos -> eventLoops.forEach(loop -> loop.setMinIterationInterval(intervalNanos)));
     List<EventLoopContext> loops = IntStream.range(0, eventLoops.size())
-        .mapToObj(index -> new EventLoopContext(config, environment, nodeDirectory, clock, index)).toList();
+        .mapToObj(index -> new EventLoopContext(config, environment, nodeDirectory, clock, coalescing, index)).toList();
     EventLoopContext serviceLoop = loops.getFirst();
     var peerHealth =
         new PeerHealth(timerLoop, serviceLoop.peerLinks(), clock, serviceLoop.random(), config.electionTimeout(),

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderScanner {
   /** The use of a log is reported again once its pinned bytes change by this fraction of its budget. */
   private static final int PINNED_STEP_DIVISOR = 32;
-  private static final long MIN_RATE_STEP_BYTES_PER_SECOND = 8 << 10;
+  private static final long MIN_RATE_STEP_BYTES_PER_SECOND = 1 << 10;
 
   private static final class LedLog {
     final long term;
@@ -123,6 +123,7 @@ final class LeaderScanner {
         || previous.silentUploadBytes() != next.silentUploadBytes()
         || next.requestedBytes() > next.budgetBytes() && previous.requestedBytes() <= next.budgetBytes()
         || previous.usedBytes() > previous.budgetBytes() && next.usedBytes() < previous.usedBytes()
+        || previous.appendBytesPerSecond() > 0 && next.appendBytesPerSecond() == 0
         || Math.abs(previous.appendBytesPerSecond() - next.appendBytesPerSecond()) > Math
             .max(MIN_RATE_STEP_BYTES_PER_SECOND, higherRate / 4);
   }

@@ -52,6 +52,7 @@ public final class PeerHealth {
   private final Map<Object, Set<Integer>> nodeIdsByWatcher = new HashMap<>();
   private final Map<Long, Runnable> sleepListeners = new ConcurrentHashMap<>();
   private final Set<Integer> urgentNodeIds = new TreeSet<>();
+  private final PeerActivity activity = new PeerActivity();
   private final LoopWatchdog loopWatchdog = new LoopWatchdog();
   private EventLoop.@Nullable Timer timer;
   private long timerDueNanos;
@@ -79,6 +80,10 @@ public final class PeerHealth {
   public boolean isDown(int nodeId) {
     PeerState peer = peers.get(nodeId);
     return peer != null && peer.isReportedDown();
+  }
+
+  public PeerActivity getActivity() {
+    return activity;
   }
 
   public PeerProbes getProbes() {

@@ -34,12 +34,14 @@ public final class SpaceService implements ReplicaService {
   private static final long QUERY_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
   /** After this long no deletion is expected, and a missing replica is worse than an exceeded capacity. */
   private static final long MAX_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long MAX_UNMEASURED_BYTES = 64 << 10;
 
   private final ReplicaAccess replica;
   private final NodeSpace.Account account;
   private final NodeSpace.Removals removals;
   private final boolean isMetadataLog;
   private long snapshotBytes;
+  private long measuredBytePosition;
   private long nextQueryNanos;
   private OptionalLong delayStartNanos = OptionalLong.empty();
 
@@ -101,9 +103,13 @@ public final class SpaceService implements ReplicaService {
         .mapToLong(SnapshotInfo::sizeBytes).sum();
   }
 
-  @Override
-  public void onDrained() {
+  /** Called after each turn. Unless {@code isExact}, a small growth of the log is left to a later call. */
+  public void updateUsage(boolean isExact) {
     RaftReplica raft = replica.getRaft();
+    if (!isExact && Math.abs(raft.getTail().bytePosition() - measuredBytePosition) < MAX_UNMEASURED_BYTES) {
+      return;
+    }
+    measuredBytePosition = raft.getTail().bytePosition();
     ReplicaStore store = replica.context().store();
     RetentionState state = replica.getState();
     if (isMetadataLog) {

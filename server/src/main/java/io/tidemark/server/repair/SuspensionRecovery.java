@@ -14,8 +14,9 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.service.EntryListener;
 import io.tidemark.server.service.ReplicaContext;
-import io.tidemark.server.service.ReplicaService;
+
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
  * Takes over the peers' suspension of Kafka reads, which a state checkpoint of an older release lacks. Acts only in a
  * restored log before format 4, whose leader raises the format only after a majority has answered.
  */
-public final class SuspensionRecovery implements ReplicaService {
+public final class SuspensionRecovery implements EntryListener {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
   private static final long RETRY_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
   private static final long QUORUM_RETRY_DELAY_NANOS = Duration.ofMillis(200).toNanos();

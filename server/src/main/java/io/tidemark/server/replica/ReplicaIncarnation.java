@@ -28,9 +28,11 @@ import io.tidemark.server.loop.NodeServices;
 import io.tidemark.server.read.Subscription;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.runtime.CampaignLimiter;
+import io.tidemark.server.runtime.CoalescingPolicy;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.NodeEnvironment;
 import io.tidemark.server.runtime.Responder;
+import io.tidemark.server.runtime.RoundScheduler;
 import io.tidemark.storage.ReplicaStore;
 import io.tidemark.transport.EventLoop;
 import java.io.UncheckedIOException;
@@ -64,6 +66,10 @@ final class ReplicaIncarnation implements ReplicaHost {
   private final CampaignLimiter.Permit campaignPermit;
   private final SleepController sleep;
   private final Runnable scrubTurn;
+  private final Runnable turn = this::drain;
+  private final Runnable queuedTurn = this::runQueuedTurn;
+  private final RoundScheduler.Participant ticks;
+  private final long checkPhaseNanos;
   private boolean closed;
   private boolean failed;
   private boolean drainQueued;
@@ -91,12 +97,17 @@ final class ReplicaIncarnation implements ReplicaHost {
         descriptor.isRestored());
     failureDetector = new ReplicaFailureDetector(descriptor.logId(), setup.services(), eventLoop, this::executeAndDrain,
         this::onPeersChanged);
+    ticks = setup.loop().getRoundScheduler().createParticipant(() -> {
+      active = true;
+      runOrFail(turn);
+    });
     campaignPermit = setup.loop().getCampaignLimiter().createPermit(this::requestDrain);
     replica = new Replica(consensusConfig, descriptor, this, setup.store(), setup.store().getRecoveredLog(),
         durabilityMarkerStore, founding);
     sleep = replica.getRaft().getSleep();
     services = new ReplicaServices(owner, setup, replica, task -> eventLoop.execute(() -> runGuarded(task)));
     nextCheckNanos = eventLoop.getNanoTime();
+    checkPhaseNanos = Math.floorMod(consensusConfig.nonce(), Deadlines.RESOLUTION_NANOS);
     lingerEndNanos = nextCheckNanos;
     lastFrameProgressNanos = nextCheckNanos;
     scrubTurn = () -> eventLoop.execute(() -> runGuarded(this::takeScrubTurn));
@@ -288,13 +299,23 @@ final class ReplicaIncarnation implements ReplicaHost {
   private void queueDrain() {
     if (!drainQueued) {
       drainQueued = true;
-      eventLoop.execute(() -> runOrFail(this::drain));
+      eventLoop.execute(queuedTurn);
     }
+  }
+
+  private void runQueuedTurn() {
+    drainQueued = false;
+    runOrFail(turn);
   }
 
   @Override
   public boolean isCoalescing() {
     return setup.loop().coalescing().isActive();
+  }
+
+  @Override
+  public boolean pollTick() {
+    return ticks.pollTick();
   }
 
   @Override
@@ -366,14 +387,13 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   private void drain() {
-    drainQueued = false;
     setup.loop().countReplicaTurn();
     boolean isCheckDue = eventLoop.getNanoTime() - nextCheckNanos >= 0;
     if (isCheckDue) {
       checkServices();
     }
     replica.drain();
-    services.onDrained();
+    services.onDrained(isCheckDue || !isCoalescing());
     if (setup.config().busyPolling()) {
       eventLoop.setReplyDue(!isCoalescing() && replica.isReplyDue());
     }
@@ -395,9 +415,15 @@ final class ReplicaIncarnation implements ReplicaHost {
 
   private void checkServices() {
     long now = eventLoop.getNanoTime();
-    nextCheckNanos = Deadlines.roundUp(now + 1, Deadlines.RESOLUTION_NANOS);
+    // Idle logs share wakeups. Busy ones take turns anyway, and their checks would together delay a whole tick.
+    long phaseNanos = isCoalescing() && !sleep.isAsleep() ? checkPhaseNanos : 0;
+    nextCheckNanos = Deadlines.roundUp(now + 1 - phaseNanos, Deadlines.RESOLUTION_NANOS) + phaseNanos;
     long lastIndex = replica.getRaft().getTail().getIndex();
-    setup.loop().coalescing().recordEntries(lastIndex - lastCheckedIndex, now);
+    // An overload puts the same records into few entries, and must not end the coalescing.
+    boolean isBacklogged = replica.getRaft().getLeader() != null && isCoalescing()
+        && replica.getRaft().getWatermarks().getCommit().getIndex() < lastCheckedIndex;
+    setup.loop().coalescing()
+        .recordEntries(isBacklogged ? CoalescingPolicy.BUSY_ENTRY_COUNT : lastIndex - lastCheckedIndex, now);
     if (lastCheckedIndex != lastIndex) {
       lastCheckedIndex = lastIndex;
       lingerEndNanos = now + LINGER_NANOS;

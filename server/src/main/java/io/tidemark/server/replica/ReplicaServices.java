@@ -21,6 +21,7 @@ import io.tidemark.server.retention.RetentionService;
 import io.tidemark.server.runtime.CatchUpBudget;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.ReaderEgress;
+import io.tidemark.server.service.EntryListener;
 import io.tidemark.server.service.ReplicaAccess;
 import io.tidemark.server.service.ReplicaContext;
 import io.tidemark.server.service.ReplicaService;
@@ -34,8 +35,10 @@ final class ReplicaServices {
   private final CatchUpBudget catchUpBudget;
   private final RepairService repair;
   private final SpaceService space;
+  private final StatusService status;
   /** In the order in which they get requests and events. */
   private final List<ReplicaService> all;
+  private final List<EntryListener> entryListeners;
   private final LeaderSampler sampler;
   private final ReplicaRecordSource recordSource;
   private final FanOut fanOut;
@@ -53,10 +56,12 @@ final class ReplicaServices {
     space = new SpaceService(context, owner.getSpaceAccount());
     var archive = new ArchiveAccess(new ReplicaAccess(context), node.archives(), loop.random(), new UploadFailures());
     var retention = new RetentionService(context, space, archive);
+    status = new StatusService(context);
     all = List.of(space, new ArchiveService(archive, retention::isBlobVerified), retention, repair,
         new GapService(context, owner::discardFiles),
-        new TrustService(context), new LeadershipService(context), new StatusService(context),
+        new TrustService(context), new LeadershipService(context), status,
         new OutageReporter(context), new ReadStateService(context), new SuspensionRecovery(context));
+    entryListeners = all.stream().filter(EntryListener.class::isInstance).map(EntryListener.class::cast).toList();
     sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerHealth());
     readerEgress = node.resources().getReaderEgress();
     recordSource = new ArchivedRecordSource(replica, archive);
@@ -106,14 +111,16 @@ final class ReplicaServices {
         fanOut.addRecords(recordSource.retainChunk(entry), entry.getSize());
       }
     }
-    for (ReplicaService service : all) {
-      service.onEntryApplied(entry.header());
+    for (EntryListener listener : entryListeners) {
+      listener.onEntryApplied(entry.header());
     }
   }
 
-  void onDrained() {
+  /** Called after each turn. Unless {@code isExact}, the replica's use of the disk may be updated in a later one. */
+  void onDrained(boolean isExact) {
     fanOut.publishRecords();
-    all.forEach(ReplicaService::onDrained);
+    space.updateUsage(isExact);
+    status.answerWaiters();
   }
 
   void onActivity() {

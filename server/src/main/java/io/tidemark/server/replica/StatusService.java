@@ -53,8 +53,8 @@ final class StatusService implements ReplicaService {
     return true;
   }
 
-  @Override
-  public void onDrained() {
+  /** Called after each turn of the replica. */
+  void answerWaiters() {
     if (waiters.isEmpty()) {
       return;
     }

@@ -45,6 +45,7 @@ final class PeerReceiver implements ConnectionListener {
   public void onMessage(Connection connection, long requestId, Message message, ByteBuf payload) {
     long now = connection.getEventLoop().getNanoTime();
     frameStartNanos = null;
+    replicas.getPeerHealth().getActivity().recordFrame(hello.senderId(), now);
     if (lastReceiptNanos == null || (now - lastReceiptNanos >= PeerLink.RECEIPT_INTERVAL_NANOS
         && message instanceof PeerMessage peerMessage && peerMessage.requiresReceipt())) {
       lastReceiptNanos = now;

@@ -18,6 +18,7 @@ public final class ReplicaLagTracker {
 
   private final RetentionService retention;
   private final Map<Integer, ReplicaLag> peaksByNodeId = new TreeMap<>();
+  private Map<Integer, Long> lastOffsetsByNodeId = Map.of();
   private long sampleNanos;
 
   ReplicaLagTracker(RetentionService retention, long nowNanos) {
@@ -48,7 +49,12 @@ public final class ReplicaLagTracker {
     }
     RetentionExplainer explainer = retention.createExplainer();
     long endOffset = raft.getWatermarks().getVisible().getOffset();
-    retention.getDurableOffsets(leader).forEach((nodeId, offset) -> {
+    Map<Integer, Long> offsets = retention.getDurableOffsets(leader);
+    // A restarted follower reports far less than it holds, until the leader has found the end of its log.
+    leader.getFollowers().stream().filter(follower -> !follower.matched()).forEach(follower -> offsets
+        .merge(follower.nodeId(), lastOffsetsByNodeId.getOrDefault(follower.nodeId(), 0L), Math::max));
+    lastOffsetsByNodeId = offsets;
+    offsets.forEach((nodeId, offset) -> {
       var lag = new ReplicaLag(nodeId, endOffset - offset, explainer.estimateLagMillis(offset));
       if (offset < endOffset && lag.lagMillis() >= minLagMillis && raft.getMembership().voters().contains(nodeId)) {
         peaksByNodeId.merge(nodeId, lag, (peak, _) -> peak.lagMillis() > lag.lagMillis() ? peak : lag);

@@ -21,9 +21,10 @@ import io.tidemark.server.repair.SpaceService;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
 import io.tidemark.server.service.AppendRateMeter;
+import io.tidemark.server.service.EntryListener;
 import io.tidemark.server.service.ReplicaAccess;
 import io.tidemark.server.service.ReplicaContext;
-import io.tidemark.server.service.ReplicaService;
+
 import io.tidemark.server.snapshot.BlobReads;
 import io.tidemark.server.snapshot.BlobReconciler;
 import io.tidemark.server.snapshot.BlobScrubber;
@@ -36,7 +37,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /** The retention work of one running replica. It has no thread or clock of its own. */
-public final class RetentionService implements ReplicaService {
+public final class RetentionService implements EntryListener {
   private static final long SPARE_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final ReplicaAccess replica;

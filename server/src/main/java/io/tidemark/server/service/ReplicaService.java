@@ -1,7 +1,7 @@
 package io.tidemark.server.service;
 
 import io.netty.buffer.ByteBuf;
-import io.tidemark.core.log.EntryHeader;
+
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.server.runtime.Deadlines;
 import io.tidemark.server.runtime.Responder;
@@ -24,26 +24,18 @@ public interface ReplicaService {
 
   /**
    * Called within {@link Deadlines#RESOLUTION_NANOS} of the deadline, even if the log is idle, and again at that
-   * interval while the deadline is not in the future. {@link #onDrained} follows in the same turn.
+   * interval while the deadline is not in the future.
    */
   default void onDeadline() {}
 
   /**
-   * For checks that cost too much for {@link #onDrained}. Called before the deadline is read, at most once per
+   * For checks that follow the activity of the log. Called before the deadline is read, at most once per
    * {@link Deadlines#RESOLUTION_NANOS}, if the replica has been awake or has handled an event since the last call.
    */
   default void onActivity() {}
 
   /** Verifies the next part of the service's files. All replicas of a node take turns, and share one rate. */
   default void onScrubTurn(Runnable requestNextTurn) {}
-
-  /**
-   * Called after an entry is applied and before any checkpoint that covers it is saved. It must not propose entries.
-   */
-  default void onEntryApplied(EntryHeader header) {}
-
-  /** Called after each turn of the replica, thousands of times a second under load. It may propose entries. */
-  default void onDrained() {}
 
   /** Returns whether the replica holds everything of this service that a voter must hold. */
   default boolean isComplete() {

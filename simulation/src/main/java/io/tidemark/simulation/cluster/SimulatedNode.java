@@ -187,6 +187,10 @@ public final class SimulatedNode implements NodeDisk {
   }
 
   /** Returns the memory accounts of the running node. */
+  public long countReplicaTurns() {
+    return Objects.requireNonNull(node).countReplicaTurns();
+  }
+
   public NodeResources getResources() {
     return Objects.requireNonNull(node).getResources();
   }

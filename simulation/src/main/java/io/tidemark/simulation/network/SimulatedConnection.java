@@ -84,6 +84,7 @@ final class SimulatedConnection implements Connection {
 
   /** Observers, rules and faults apply to each message of a batch by itself. The others continue as one frame. */
   private void transmitBatch(long requestId, PeerMessage.ConsensusBatch batch, ByteBuf payload) {
+    network.countConsensusBatch();
     ByteBuf messages = Unpooled.buffer();
     ByteBuf payloads = Unpooled.buffer();
     ConsensusBatches.readMessages(batch, payload, (message, frames) -> {

@@ -41,6 +41,7 @@ public final class SimulatedNetwork {
   private NetworkConditions conditions;
   private long nextConnectionId;
   private long appendGroupCount;
+  private long consensusBatchCount;
 
   public SimulatedNetwork(Scheduler scheduler, Trace trace, NetworkConditions conditions) {
     this.scheduler = scheduler;
@@ -139,6 +140,15 @@ public final class SimulatedNetwork {
   public void retransmit() {
     retransmissions.forEach(retry -> scheduler.schedule(random.drawNanos(0.1, 50), retry));
     retransmissions.clear();
+  }
+
+  /** Returns the number of batches of consensus messages that were sent. Observers see only their parts. */
+  public long getConsensusBatchCount() {
+    return consensusBatchCount;
+  }
+
+  void countConsensusBatch() {
+    consensusBatchCount++;
   }
 
   /** Returns the number of groups of appends that were sent. Observers see only their parts. */

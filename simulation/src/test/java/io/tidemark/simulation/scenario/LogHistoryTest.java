@@ -6,6 +6,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.HistoryPoint;
+import io.tidemark.protocol.model.NodeSummary;
 import io.tidemark.simulation.cluster.SimulatedCluster;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.time.Duration;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The points from which the console draws its charts. */
 class LogHistoryTest {
@@ -47,6 +50,39 @@ class LogHistoryTest {
     assertThat(listPoints(leader).getLast().replicaLags().orElseThrow()).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartedFollowerLagsOnlyByItsDowntime(boolean losesPower) {
+    appendFor(20);
+    SimulatedNode leader = cluster.awaitLeader(log.logId());
+    SimulatedNode follower = cluster.getNode(leader.getNodeId() % 3 + 1);
+    if (losesPower) {
+      follower.losePower();
+    } else {
+      follower.kill();
+    }
+    appendFor(2);
+
+    // The leader hears of the new run well before it finds the end of that run's log.
+    follower.start();
+    follower.slowDownEventLoops(Duration.ofMillis(60));
+    appendFor(4);
+    awaitNextPoint(leader);
+
+    assertThat(listPoints(leader).stream().flatMap(point -> point.replicaLags().stream()).flatMap(List::stream))
+        .isNotEmpty().allSatisfy(lag -> assertThat(lag.lagMillis()).isLessThan(6500));
+  }
+
+  @Test
+  void nodeListFollowsTheRateOfAQuietLogAndItsEnd() {
+    appendFor(12);
+    assertThat(sumLeaderRates()).isGreaterThan(1 << 10);
+
+    cluster.runFor(Duration.ofSeconds(15));
+
+    assertThat(sumLeaderRates()).isZero();
+  }
+
   @Test
   void firstPointAfterAnOutageCountsAllItsRecords() {
     appendFor(1);
@@ -76,6 +112,12 @@ class LogHistoryTest {
     awaitNextPoint(follower);
 
     assertThat(listPoints(follower).getLast().recordCount()).isEqualTo(2 * RECORDS_PER_SECOND);
+  }
+
+  private long sumLeaderRates() {
+    var list = (Response.NodeList) cluster.awaitResult(cluster.getClient().getAsyncClient()
+        .callNode(cluster.getNode(1).getInfo(), new NodeRequest.ListNodes(), Duration.ofSeconds(5)));
+    return list.nodes().stream().mapToLong(NodeSummary::leaderBytesPerSecond).sum();
   }
 
   private void appendFor(int seconds) {
