@@ -13,6 +13,7 @@ import static io.tidemark.kafka.Requests.produceBatch;
 import static io.tidemark.kafka.TestCluster.repeatUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidemark.client.AppendSession;
 import io.tidemark.client.LogReader;
 import io.tidemark.client.ReadOptions;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -117,6 +118,33 @@ class FetchTest {
     client.send(createFetch(log, 10, 60_000));
     cluster.appendRecords(log, 1);
     assertThat(listOffsetsOf(getPartition(client.<FetchResponseData>receive()))).containsExactly(10L);
+  }
+
+  @Test
+  void returnsLargePartsOfABacklogAmongManyPartitionsWithoutRecords() {
+    try (AppendSession session = cluster.getClient().openSession(log)) {
+      for (int count = 0; count < 200; count++) {
+        session.append(null, new byte[16_000]).join();
+      }
+    }
+    FetchRequestData request = createFetch(log, 10, 20_000);
+    List<FetchRequestData.FetchPartition> partitions = new ArrayList<>(request.topics().getFirst().partitions());
+    while (partitions.size() < 512) {
+      partitions.add(new FetchRequestData.FetchPartition().setPartition(partitions.size()));
+    }
+    request.topics().getFirst().setPartitions(partitions);
+    FetchRequestData.FetchPartition backlog = partitions.getFirst();
+
+    int maxRecordCount = 0;
+    for (int fetchCount = 0; backlog.fetchOffset() < 210; fetchCount++) {
+      assertThat(fetchCount).as("fetches up to offset %s", backlog.fetchOffset()).isLessThan(10_000);
+      int recordCount = listOffsetsOf(getPartition(client.<FetchResponseData>call(request))).size();
+      maxRecordCount = Math.max(maxRecordCount, recordCount);
+      backlog.setFetchOffset(backlog.fetchOffset() + recordCount);
+    }
+
+    // An equal share of the read-ahead holds five records.
+    assertThat(maxRecordCount).isGreaterThan(10);
   }
 
   @Test

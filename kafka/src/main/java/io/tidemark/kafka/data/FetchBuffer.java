@@ -29,11 +29,13 @@ import org.jspecify.annotations.Nullable;
 final class FetchBuffer implements NativeChannel.Receiver {
   private final NativeChannel channel;
   private final Runnable onChanged;
-  private final int creditBytes;
   private final Response.LogLocation log;
   private final RestoredPositions restoredPositions;
   private final long streamId;
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
+  private int creditBytes;
+  /** The part of {@code creditBytes} that was added for a backlog. */
+  private int addedCreditBytes;
   private long nextOffset;
   private long visibleOffset = -1;
   private long bufferedBytes;
@@ -153,6 +155,26 @@ final class FetchBuffer implements NativeChannel.Receiver {
 
   long getBufferedBytes() {
     return isVerifyingStart ? 0 : bufferedBytes;
+  }
+
+  /** Returns whether the credit, and not the log, has limited the latest fetches. */
+  boolean hasBacklog() {
+    return mayLag && nextOffset < visibleOffset;
+  }
+
+  int getCreditBytes() {
+    return creditBytes;
+  }
+
+  int getAddedCreditBytes() {
+    return addedCreditBytes;
+  }
+
+  /** Lets the subscription run {@code sizeBytes} further ahead. */
+  void raiseCredit(int sizeBytes) {
+    creditBytes += sizeBytes;
+    addedCreditBytes += sizeBytes;
+    channel.addCredit(streamId, sizeBytes);
   }
 
   boolean isFull() {

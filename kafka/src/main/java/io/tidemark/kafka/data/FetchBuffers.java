@@ -18,6 +18,8 @@ final class FetchBuffers {
   static final int MAX_RESPONSE_BYTES = 32 << 20;
   private static final int MAX_WAIT_MILLIS = 60_000;
   private static final int MIN_CREDIT_BYTES = 16 << 10;
+  /** The credit that the partitions with a backlog share, beyond the equal part of every partition. */
+  private static final int BACKLOG_CREDIT_BYTES = 16 << 20;
   private static final long IDLE_CHECK_NANOS = Duration.ofSeconds(1).toNanos();
   private static final int MAX_IDLE_CHECK_COUNT = 20;
 
@@ -32,6 +34,7 @@ final class FetchBuffers {
   private EventLoop.@Nullable Timer waitTimer;
   private EventLoop.@Nullable Timer idleTimer;
   private boolean hasWaitExpired;
+  private int freeBacklogCreditBytes = BACKLOG_CREDIT_BYTES;
 
   /** {@code onChanged} runs whenever {@link #isReady} may have a new result. */
   FetchBuffers(NativeChannel channel, NodeResources resources, BooleanSupplier hasReadQuota, Runnable onChanged) {
@@ -45,13 +48,16 @@ final class FetchBuffers {
   FetchBuffer openBuffer(FetchRequest request, Response.LogLocation log, long offset, int maxBytes) {
     long logId = log.logId();
     FetchBuffer buffer = buffersByLogId.get(logId);
-    if (buffer == null || buffer.getNextOffset() != offset) {
+    if (buffer == null || buffer.getNextOffset() != offset || holdsScarceCredit(buffer)) {
       closeBuffer(logId);
       // Twice the size of a fetch, so that the next one is read while the client processes this one.
       long creditBytes = Math.min(2L * maxBytes, MAX_RESPONSE_BYTES / request.partitions().size());
       buffer = new FetchBuffer(channel, log, offset, (int) Math.max(creditBytes, MIN_CREDIT_BYTES), restoredPositions,
           onChanged);
       buffersByLogId.put(logId, buffer);
+    }
+    if (buffer.hasBacklog()) {
+      raiseCredit(buffer, maxBytes);
     }
     buffer.markUsed();
     buffer.refreshVisibleOffset(hasReadQuota.getAsBoolean());
@@ -101,6 +107,7 @@ final class FetchBuffers {
   void closeBuffer(long logId) {
     FetchBuffer buffer = buffersByLogId.remove(logId);
     if (buffer != null) {
+      freeBacklogCreditBytes += buffer.getAddedCreditBytes();
       buffer.close();
     }
   }
@@ -112,6 +119,22 @@ final class FetchBuffers {
     }
     buffersByLogId.values().forEach(FetchBuffer::close);
     buffersByLogId.clear();
+  }
+
+  /** Doubles the credit with each fetch, so that partitions whose backlogs begin together get similar shares. */
+  private void raiseCredit(FetchBuffer buffer, int maxBytes) {
+    int addedBytes = (int) Math.min(2L * maxBytes - buffer.getCreditBytes(),
+        Math.min(buffer.getCreditBytes(), freeBacklogCreditBytes));
+    if (addedBytes > 0) {
+      freeBacklogCreditBytes -= addedBytes;
+      buffer.raiseCredit(addedBytes);
+    }
+  }
+
+  /** Only a new subscription can take back the credit of a partition that has caught up. */
+  private boolean holdsScarceCredit(FetchBuffer buffer) {
+    return freeBacklogCreditBytes == 0 && buffer.getAddedCreditBytes() > 0
+        && buffer.getNextOffset() >= buffer.getVisibleOffset();
   }
 
   private void expireWait() {
