@@ -32,6 +32,7 @@ public final class ClientOptions {
   private final Compression compression;
   private final int readWindowBytes;
   private final boolean usesProxies;
+  private final boolean sharesReads;
   private final boolean waitsForQuota;
   private final @Nullable Network network;
   private final Credentials credentials;
@@ -49,6 +50,7 @@ public final class ClientOptions {
     compression = builder.compression;
     readWindowBytes = builder.readWindowBytes;
     usesProxies = builder.usesProxies;
+    sharesReads = builder.sharesReads;
     waitsForQuota = builder.waitsForQuota;
     network = builder.network;
     credentials = new Credentials(Optional.ofNullable(builder.tls), builder.token, Optional.empty());
@@ -124,6 +126,11 @@ public final class ClientOptions {
     return usesProxies;
   }
 
+  /** See {@link Builder#shareReads}. */
+  public boolean sharesReads() {
+    return sharesReads;
+  }
+
   /** See {@link Builder#network}. */
   public Optional<Network> getNetwork() {
     return Optional.ofNullable(network);
@@ -149,6 +156,7 @@ public final class ClientOptions {
     private Compression compression = Compression.NONE;
     private int readWindowBytes = 8 << 20;
     private boolean usesProxies = true;
+    private boolean sharesReads = true;
     private @Nullable Network network;
     private @Nullable TlsContext tls;
     private String token = "";
@@ -174,12 +182,11 @@ public final class ClientOptions {
     }
 
     /**
-     * Has no effect.
-     *
-     * @deprecated a read proxy gives all readers of a host one copy of a log
+     * Sets whether readers that the network delays may share one copy of a log with other readers of this process.
+     * Default: true.
      */
-    @Deprecated
     public Builder shareReads(boolean value) {
+      sharesReads = value;
       return this;
     }
 

@@ -3,6 +3,7 @@ package io.tidemark.client;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.client.internal.CheckpointWriter;
+import io.tidemark.client.internal.SharedBlocks;
 import io.tidemark.client.internal.SubscriptionSpec;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
@@ -42,6 +43,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TidemarkClient implements AutoCloseable {
   private static final AtomicInteger CLIENT_COUNT = new AtomicInteger();
+  private static final SharedBlocks SHARED_BLOCKS = new SharedBlocks();
 
   private final @Nullable Network ownedNetwork;
   private final BlockingClient client;
@@ -57,7 +59,8 @@ public final class TidemarkClient implements AutoCloseable {
     // Tokens must differ between processes, even those that start at the same instant.
     RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
     client = new BlockingClient(
-        new AsyncClient(network.withCredentials(options.getCredentials()), loop, bootstrap, options, random));
+        new AsyncClient(network.withCredentials(options.getCredentials()), loop, bootstrap, options, random,
+            SHARED_BLOCKS));
   }
 
   /** Creates a client with the default options; see {@link #connect(String, ClientOptions)}. */

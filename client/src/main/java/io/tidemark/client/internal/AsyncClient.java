@@ -47,13 +47,20 @@ public final class AsyncClient implements AutoCloseable {
   /** Creates a client that connects on first use. It draws from {@code random} only here and on {@code loop}. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
       RandomGenerator random) {
-    this(network, loop, bootstrap, options, random, NodeInfo::address, new ClusterPin(options.getClusterId()));
+    this(network, loop, bootstrap, options, random, new SharedBlocks());
+  }
+
+  /** Creates a client whose subscriptions share records with those of the other users of {@code sharedBlocks}. */
+  public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
+      RandomGenerator random, SharedBlocks sharedBlocks) {
+    context = new ClientContext(network, loop, bootstrap, options, random, NodeInfo::address,
+        new ClusterPin(options.getClusterId()), sharedBlocks);
   }
 
   /** Creates the client of a node, which may reach a replica at another address than the advertised one. */
   public AsyncClient(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
       RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster) {
-    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress, cluster);
+    context = new ClientContext(network, loop, bootstrap, options, random, getDialAddress, cluster, new SharedBlocks());
   }
 
   public EventLoop getEventLoop() {

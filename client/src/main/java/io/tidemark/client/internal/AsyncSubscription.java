@@ -204,7 +204,7 @@ public final class AsyncSubscription {
       policy.recordMessage(payload.readableBytes(), records.isCongested() && window.isListenerCurrent(),
           context.loop.getNanoTime());
       handleRecords(address, payload, records);
-      startBlocksIfNeeded();
+      startBlocksIfNeeded(address);
       if (exchange != null && spec.nodeId() == 0
           && leaderAvoidance.shouldMove(records.fromLeader(), context.loop.getNanoTime())) {
         moveFromLeader(address);
@@ -216,15 +216,13 @@ public final class AsyncSubscription {
     }
   }
 
-  private void startBlocksIfNeeded() {
+  private void startBlocksIfNeeded(Address source) {
     if (exchange != null && canFetchBlocks && (prefersBlocks || policy.shouldStartBlocks(context.loop.getNanoTime()))) {
       LOGGER.debug("Reading {} in blocks from offset {}", LogRoute.describeLog(location), nextOffset);
       cancelExchange();
       // Otherwise the blocks from that replica would wait behind a window of discarded records.
       context.connections.closeAbandonedConnections();
-      blocks = new BlockReader(client, context, location,
-          new LogRequest.Subscribe(location.logId(), nextOffset, false, spec.consumerName(), 0, leaderEpochId), window,
-          policy, callbacks);
+      blocks = new BlockReader(client, context, location, source, window, policy, callbacks);
     }
   }
 
@@ -372,7 +370,7 @@ public final class AsyncSubscription {
   private void grantCredit() {
     window.releaseReturnedBytes();
     if (blocks != null) {
-      blocks.updateLimit();
+      blocks.continueReading();
     } else if (exchange != null && exchange.isSent()) {
       int grantedBytes = window.refillCredit();
       if (grantedBytes > 0) {
@@ -442,6 +440,11 @@ public final class AsyncSubscription {
     @Override
     public List<Address> rankReplicas() {
       return getRoute().rankReplicas();
+    }
+
+    @Override
+    public LogRequest.Subscribe createRequest() {
+      return new LogRequest.Subscribe(location.logId(), nextOffset, false, spec.consumerName(), 0, leaderEpochId);
     }
 
     @Override

@@ -33,6 +33,8 @@ final class ClientContext {
   final ConnectionPool connections;
   final LeaderDiscovery leaderDiscovery;
   final ProxyLocator proxies;
+  final SharedBlocks sharedBlocks;
+  final boolean usesTls;
   final AppendPacer appendPacer;
 
   /** The nodes to ask about the cluster. The last one that answered is first, so a client reads its own writes. */
@@ -44,7 +46,10 @@ final class ClientContext {
   private volatile boolean closed;
 
   ClientContext(Network network, EventLoop loop, List<Address> bootstrap, ClientOptions options,
-      RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster) {
+      RandomGenerator random, Function<NodeInfo, Address> getDialAddress, ClusterPin cluster,
+      SharedBlocks sharedBlocks) {
+    this.sharedBlocks = sharedBlocks;
+    usesTls = network.getCredentials().tls().isPresent();
     this.getDialAddress = getDialAddress;
     this.loop = loop;
     this.options = options;
@@ -174,6 +179,11 @@ final class ClientContext {
     if (contacts.size() < MAX_CONTACT_COUNT) {
       contacts.add(address);
     }
+  }
+
+  /** Identifies the cluster also by its addresses, since a running copy of it has the same ids. */
+  String identifyClusterCopy() {
+    return connections.identifyCluster() + bootstrap.stream().map(Address::toString).sorted().toList();
   }
 
   /** Returns the bootstrap nodes and the learned ones in random order, those that have failed recently last. */

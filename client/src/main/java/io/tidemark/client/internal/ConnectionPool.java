@@ -58,6 +58,12 @@ final class ConnectionPool {
     return appendPacer;
   }
 
+  /** Returns the cluster's UUID, or the bootstrap addresses if its nodes state none. */
+  String identifyCluster() {
+    return cluster.getUuid().isEmpty() ? bootstrap.stream().map(Address::toString).sorted().toList().toString()
+        : cluster.getUuid();
+  }
+
   /** Sends a request and takes over one reference to each buffer. The handler is called in a later task. */
   Exchange send(Address address, Message request, List<ByteBuf> payload, ResponseHandler handler) {
     return send(address, 0, request, payload, handler);

@@ -85,11 +85,11 @@ final class ScriptedCluster implements Network {
   }
 
   AsyncClient connectClient(ClientOptions options) {
-    return connectClient(options, NODES.stream().map(NodeInfo::address).toList());
+    return connectClient(options, NODES.stream().map(NodeInfo::address).toList(), new SharedBlocks());
   }
 
-  AsyncClient connectClient(ClientOptions options, List<Address> bootstrap) {
-    clients.add(new AsyncClient(this, loop, bootstrap, options, new SplittableRandom(clients.size())));
+  AsyncClient connectClient(ClientOptions options, List<Address> bootstrap, SharedBlocks sharedBlocks) {
+    clients.add(new AsyncClient(this, loop, bootstrap, options, new SplittableRandom(clients.size()), sharedBlocks));
     return clients.get(clients.size() - 1);
   }
 

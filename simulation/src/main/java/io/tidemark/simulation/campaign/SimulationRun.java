@@ -124,6 +124,9 @@ public final class SimulationRun {
     if (seed % 11 < 3) {
       workload.startProxies();
     }
+    if (seed % 17 < 5) {
+      workload.startSharingReaders();
+    }
     if (seed % 29 < 10) {
       workload.startConditionalProducers();
     }

@@ -5,6 +5,7 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.AsyncSubscription;
+import io.tidemark.client.internal.SharedBlocks;
 import io.tidemark.client.internal.SnapshotDownload;
 import io.tidemark.client.internal.SnapshotUpload;
 import io.tidemark.client.internal.SubscriptionListener;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A host that runs the production client. */
@@ -41,6 +43,7 @@ public final class SimulatedClient {
   private final int hostId;
   private final SimulatedProcess process;
   private final ProcessNetwork network;
+  private final Supplier<AsyncClient> clientFactory;
   private final AsyncClient asyncClient;
 
   SimulatedClient(World world, int hostId, List<Address> bootstrap, ClientOptions options) {
@@ -54,15 +57,22 @@ public final class SimulatedClient {
     process = new SimulatedProcess(world.scheduler(), world.createClock(), task -> world.runTask(hostName, task));
     SimulatedEventLoop eventLoop = new SimulatedEventLoop(process, world.parameters().maxTaskDelayNanos);
     network = world.network().attachProcess(hostId, process, List.of(eventLoop));
+    var sharedBlocks = new SharedBlocks();
     Network clientNetwork = user.isEmpty() ? network : new UserNetwork(network, user);
-    asyncClient = new AsyncClient(clientNetwork, eventLoop, bootstrap, options,
-        world.scheduler().getRandom().createChild());
+    clientFactory = () -> new AsyncClient(clientNetwork, eventLoop, bootstrap, options,
+        world.scheduler().getRandom().createChild(), sharedBlocks);
+    asyncClient = clientFactory.get();
   }
 
   /** Accepts connections on this host, so that a test can play the part of a server. */
   public void listen(Address address, ConnectionListener listener) throws IOException {
     world.network().assignAddress(hostId, address);
     network.listen(address, _ -> listener);
+  }
+
+  /** Creates a further client in this process, with its own connections. The caller closes it. */
+  public AsyncClient createAsyncClient() {
+    return clientFactory.get();
   }
 
   /** Returns the id that stands for this client in the {@link SimulatedNetwork}. */

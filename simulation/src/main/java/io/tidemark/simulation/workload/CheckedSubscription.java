@@ -20,11 +20,15 @@ final class CheckedSubscription implements SubscriptionListener {
   private @Nullable TidemarkException failure;
 
   CheckedSubscription(Actor owner, SubscriptionSpec spec) {
+    this(owner, spec, BLOCKS_CHANCE);
+  }
+
+  CheckedSubscription(Actor owner, SubscriptionSpec spec, double blocksChance) {
     this.owner = owner;
     nextOffset = owner.context.log().resolveOffset(spec.fromOffset());
     maxCreditDelayNanos = owner.random.drawNanos(0.1, 500);
     subscription = owner.client.getAsyncClient().subscribe(owner.context.log(), spec, this);
-    if (owner.random.drawChance(BLOCKS_CHANCE)) {
+    if (owner.random.drawChance(blocksChance)) {
       subscription.preferBlocks();
     }
   }

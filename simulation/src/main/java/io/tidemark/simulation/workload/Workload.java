@@ -58,6 +58,12 @@ public final class Workload {
     }
   }
 
+  /** Starts readers in one process that take records from each other. */
+  public void startSharingReaders() {
+    Actor readers = new SharingReaders(context);
+    readers.scheduleStep(readers::start);
+  }
+
   /** Starts a user whose commands carry current and stale position tokens. */
   public void startPositionTokenUser() {
     Actor user = new PositionTokenUser(context);

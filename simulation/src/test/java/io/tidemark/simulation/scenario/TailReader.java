@@ -24,6 +24,9 @@ final class TailReader implements SubscriptionListener {
   int subscribeCount;
   /** Whether the reader returns no credit. */
   boolean paused;
+  /** The only failure that the reader accepts. */
+  ErrorCode expectedCode = ErrorCode.CLOSED;
+  boolean hasFailed;
   private int withheldCreditBytes;
 
   TailReader(Scenario scenario, long fromOffset) {
@@ -65,7 +68,8 @@ final class TailReader implements SubscriptionListener {
 
   @Override
   public void onFailure(TidemarkException exception) {
-    assertThat(exception.getCode()).isEqualTo(ErrorCode.CLOSED);
+    assertThat(exception.getCode()).isEqualTo(expectedCode);
+    hasFailed = true;
   }
 
   void resume() {
