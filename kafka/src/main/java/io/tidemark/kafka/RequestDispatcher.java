@@ -68,6 +68,8 @@ final class RequestDispatcher implements Dispatcher {
       case SYNC_GROUP -> membership.handleSyncGroup(request);
       case HEARTBEAT -> membership.handleHeartbeat(request);
       case LEAVE_GROUP -> membership.handleLeaveGroup(request);
+      case CONSUMER_GROUP_HEARTBEAT ->
+          CompletableFuture.completedFuture(MembershipHandler.refuseConsumerProtocol(request, listener.refusals()));
       case OFFSET_COMMIT -> offsets.handleOffsetCommit(request);
       case OFFSET_FETCH -> offsets.handleOffsetFetch(request);
       case DESCRIBE_GROUPS -> groupLists.handleDescribeGroups(request);

@@ -379,6 +379,38 @@ class ChangedRetryTest {
     assertThat(values).containsExactly("a", "b", "c", "d", "e", "f");
   }
 
+  @ParameterizedTest
+  @CsvSource({"'', 5", "'', 7", "sarama, 8"})
+  void completesARegroupedRetryWithoutKeysWhicheverClientSendsIt(String softwareName, int version) throws IOException {
+    String topic = createTopic("regrouped-" + version);
+    for (List<String> values : List.of(List.of("a", "b"), List.of("a", "b", "c"))) {
+      reconnect();
+      if (!softwareName.isEmpty()) {
+        Requests.identifyClient(client, softwareName);
+      }
+      ProduceResponseData response =
+          client.call(createRequest(topic, 1, createBatch(producerId, 0, 0, values.toArray(String[]::new))), version);
+      assertThat(Errors.forCode(getPartition(response).errorCode()))
+          .isEqualTo(values.size() == 2 ? Errors.NONE : Errors.DUPLICATE_SEQUENCE_NUMBER);
+    }
+    assertThat(listEndOffsets(topic)).containsExactly(0L, 3L, 0L);
+  }
+
+  @Test
+  void takesNoRetryForRegroupedIfItsStoredRecordIsInAnotherPartitionToo() throws IOException {
+    String topic = createTopic("extended-and-moved");
+    storeRecord(topic, 1, 0, "a");
+    reconnect();
+    ProduceRequestData request = createRequest(topic, 1, createBatch(producerId, 0, 0, "a", "b"));
+    var topicData = request.topicData().iterator().next();
+    topicData.setPartitionData(List.of(topicData.partitionData().getFirst(),
+        new ProduceRequestData.PartitionProduceData().setIndex(2).setRecords(createBatch(producerId, 0, 0, "a"))));
+
+    assertThat(getPartition(client.<ProduceResponseData>call(request)).errorCode())
+        .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
+    assertThat(listEndOffsets(topic)).containsExactly(0L, 1L, 0L);
+  }
+
   /** A known issue: Sarama stays failed after a record that it has given up, and its error is that of an outage. */
   @Test
   void countsTheGapsOfSaramaAsRefusals() {

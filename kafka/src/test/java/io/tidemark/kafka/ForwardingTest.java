@@ -18,8 +18,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -105,6 +107,25 @@ class ForwardingTest {
           .isEqualTo(Errors.NOT_LEADER_OR_FOLLOWER.code());
       assertThat(produceBatch(unnamed, second, createBatch(producerId, 0, 0, "a")).errorCode()).isZero();
     }
+  }
+
+  @Test
+  void spreadsClientsWithoutASoftwareNameAndNamesEachTheSameBrokerOnAnyNode() throws IOException {
+    String first = cluster.createLog(0);
+    String second = cluster.createLog(0);
+    moveLeader(first, 1);
+    moveLeader(second, 2);
+    Set<Integer> brokerIds = new HashSet<>();
+    try (WireClient client = cluster.connectTo(1); WireClient otherConnection = cluster.connectTo(3)) {
+      for (int index = 0; index < 32; index++) {
+        client.setClientId("service-" + index);
+        otherConnection.setClientId("service-" + index);
+        List<Integer> leaderIds = listLeaderIds(client, first, second);
+        brokerIds.addAll(leaderIds);
+        waitUntil(() -> listLeaderIds(client, first, second).equals(listLeaderIds(otherConnection, second, first)));
+      }
+    }
+    assertThat(brokerIds).contains(1, 2);
   }
 
   @Test

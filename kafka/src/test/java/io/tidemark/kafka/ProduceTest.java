@@ -216,7 +216,9 @@ class ProduceTest {
   }
 
   @Test
-  void failsAnOvertakenFirstBatchInsteadOfCallingItADuplicate() {
+  void failsAnOvertakenFirstBatchInsteadOfCallingItADuplicate() throws IOException {
+    reconnect();
+    Requests.identifyAsJavaClient(client);
     expectError(createBatch(producerId, 0, 1, "b"), Errors.NOT_ENOUGH_REPLICAS, null);
     IntStream.rangeClosed(1, 6)
         .forEach(sequence -> expectError(createBatch(producerId, 0, sequence, "b"), Errors.NONE, null));
@@ -257,7 +259,9 @@ class ProduceTest {
   }
 
   @Test
-  void failsARetryWhosePredecessorsAreMissing() {
+  void failsARetryWhosePredecessorsAreMissing() throws IOException {
+    reconnect();
+    Requests.identifyAsJavaClient(client);
     expectError(createBatchAt(10, producerId, 0, 0, "a"), Errors.NONE, null);
     expectError(createBatchAt(12, producerId, 0, 2, "c"), Errors.NOT_ENOUGH_REPLICAS, "must continue at sequence 1");
     expectError(createBatchAt(12, producerId, 0, 2, "c"), Errors.INVALID_RECORD, "before sequence 2 are missing");
@@ -276,7 +280,9 @@ class ProduceTest {
   }
 
   @Test
-  void answersARetryThatIsOlderThanTheWindowAsADuplicate() {
+  void answersARetryThatIsOlderThanTheWindowAsADuplicate() throws IOException {
+    reconnect();
+    Requests.identifyAsJavaClient(client);
     IntStream.range(0, 7).forEach(sequence -> produceBatch(client, log, createBatch(producerId, 0, sequence, "a")));
     expectError(createBatch(producerId, 0, 1, "a"), Errors.DUPLICATE_SEQUENCE_NUMBER, null);
     expectError(createBatch(producerId, 0, 1, "a", "a"), Errors.INVALID_RECORD, null);

@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.AccessRequest;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.SnapshotInfo;
 import io.tidemark.server.config.NodeConfig;
 import io.tidemark.server.metrics.KafkaRefusal;
@@ -25,6 +26,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -195,6 +197,12 @@ final class TestCluster implements AutoCloseable {
         return false;
       }
     });
+  }
+
+  void moveLog(String log, List<Integer> voterIds) {
+    client.getClusterAdmin().moveLog(log, voterIds);
+    waitUntil(() -> client.getClusterAdmin().locateLog(log).replicas().stream().map(NodeInfo::nodeId).sorted().toList()
+        .equals(voterIds));
   }
 
   int findCoordinator() {

@@ -3,7 +3,6 @@ package io.tidemark.kafka;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.client.ClientOptions;
-import io.tidemark.protocol.model.NodeInfo;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -39,8 +38,8 @@ class UnavailablePartitionTest {
     try (var cluster = new TestCluster(directory, 6, Map.of("rebalance-delay", "off", "leader-balance-interval", "off"),
         ClientOptions.DEFAULTS)) {
       cluster.getAdmin().createPartitionedLog("orders", 2, Map.of("max-bytes", "16MiB"));
-      moveLog(cluster, "orders:0", List.of(1, 2, 3, 4, 5));
-      moveLog(cluster, "orders:1", List.of(2, 3, 4, 5, 6));
+      cluster.moveLog("orders:0", List.of(1, 2, 3, 4, 5));
+      cluster.moveLog("orders:1", List.of(2, 3, 4, 5, 6));
       List.of(4, 5, 6).forEach(cluster::stopNode);
 
       JoinGroupResponseData member = joinGroup(cluster, "");
@@ -59,9 +58,9 @@ class UnavailablePartitionTest {
     try (var cluster = new TestCluster(directory, 6, Map.of("rebalance-delay", "off", "leader-balance-interval", "off"),
         ClientOptions.DEFAULTS)) {
       cluster.getAdmin().createPartitionedLog("orders", 2, Map.of("max-bytes", "16MiB"));
-      moveLog(cluster, "orders:0", List.of(1, 2, 3, 4, 5));
-      moveLog(cluster, "orders:1", List.of(2, 3, 4, 5, 6));
-      moveLog(cluster, "tidemark.metadata", List.of(1, 2, 3, 4, 5));
+      cluster.moveLog("orders:0", List.of(1, 2, 3, 4, 5));
+      cluster.moveLog("orders:1", List.of(2, 3, 4, 5, 6));
+      cluster.moveLog("tidemark.metadata", List.of(1, 2, 3, 4, 5));
       cluster.moveLeader("tidemark.metadata", 1);
       JoinGroupResponseData member = joinGroup(cluster, "");
       assertThat(syncGroup(cluster, member)).isEqualTo(PARTITIONS);
@@ -92,7 +91,7 @@ class UnavailablePartitionTest {
     try (var cluster = new TestCluster(directory, 6, Map.of("rebalance-delay", "off", "leader-balance-interval", "off"),
         ClientOptions.DEFAULTS)) {
       String log = cluster.createLog(2);
-      moveLog(cluster, log, List.of(2, 3, 4, 5, 6));
+      cluster.moveLog(log, List.of(2, 3, 4, 5, 6));
       cluster.moveLeader("tidemark.metadata", 1);
       try (WireClient client = cluster.connectTo(1)) {
         JoinGroupResponseData member = TestCluster.repeatUntil(
@@ -132,12 +131,6 @@ class UnavailablePartitionTest {
   private static List<Errors> listPartitionErrors(MetadataResponseData response) {
     return response.topics().find("orders").partitions().stream().map(found -> Errors.forCode(found.errorCode()))
         .toList();
-  }
-
-  private static void moveLog(TestCluster cluster, String name, List<Integer> voters) {
-    cluster.getClient().getClusterAdmin().moveLog(name, voters);
-    TestCluster.waitUntil(() -> cluster.getClient().getClusterAdmin().locateLog(name).replicas().stream()
-        .map(NodeInfo::nodeId).sorted().toList().equals(voters));
   }
 
   private static WireClient connectToCoordinator(TestCluster cluster) {

@@ -32,7 +32,7 @@ final class WireClient implements AutoCloseable {
       listRange(2, 1, 5), listRange(3, 0, 8), listRange(8, 1, 7), listRange(9, 0, 5), listRange(10, 0, 2),
       listRange(11, 0, 5), listRange(12, 0, 3), listRange(13, 0, 3), listRange(14, 0, 3), listRange(15, 0, 4),
       listRange(16, 0, 2), listRange(17, 0, 1), listRange(18, 0, 3), listRange(19, 0, 4), listRange(22, 0, 1),
-      listRange(32, 0, 3), listRange(36, 0, 1), listRange(37, 0, 1));
+      listRange(32, 0, 3), listRange(36, 0, 1), listRange(37, 0, 1), listRange(68, 0, 1));
   private static final int TIMEOUT_MILLIS = 30_000;
 
   private final Socket socket;
@@ -126,6 +126,9 @@ final class WireClient implements AutoCloseable {
     RequestHeader header = openRequests.removeFirst();
     ByteBuffer frame = ByteBuffer.wrap(receiveFrame());
     assertThat(frame.getInt()).isEqualTo(header.correlationId());
+    if (header.apiKey().responseHeaderVersion((short) version) > 0) {
+      assertThat(frame.get()).as("the header's tagged fields").isZero();
+    }
     ApiMessage response = ApiMessageType.fromApiKey(header.apiKey().id).newResponse();
     response.read(new ByteBufferAccessor(frame), (short) version);
     assertThat(frame.remaining()).as("bytes after %s", response).isZero();

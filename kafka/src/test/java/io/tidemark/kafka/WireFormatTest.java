@@ -22,6 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
+import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.CreateTopicsResponseData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
@@ -178,6 +180,16 @@ class WireFormatTest {
     assertThat(createTopic("created-2", 1, "max-bytes", 4)).isEqualTo(Errors.TOPIC_ALREADY_EXISTS);
     assertThat(createTopic("refused", 4097, "max-bytes", 4)).isEqualTo(Errors.INVALID_PARTITIONS);
     assertThat(createTopic("refused", 1, "cleanup.policy", 4)).isEqualTo(Errors.INVALID_CONFIG);
+  }
+
+  @Test
+  void refusesTheConsumerProtocolWithItsRemedy() {
+    for (int version : listVersions(ApiKeys.CONSUMER_GROUP_HEARTBEAT)) {
+      ConsumerGroupHeartbeatResponseData response =
+          client.call(new ConsumerGroupHeartbeatRequestData().setGroupId("billing"), version);
+      assertThat(response.errorCode()).isEqualTo(Errors.UNSUPPORTED_VERSION.code());
+      assertThat(response.errorMessage()).contains("set group.protocol=classic");
+    }
   }
 
   @Test

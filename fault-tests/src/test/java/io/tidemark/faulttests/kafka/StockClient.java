@@ -39,7 +39,7 @@ public enum StockClient {
     }, extraSettings);
   }
 
-  private ClientProcess startDriver(List<String> action, List<String> settings, List<String> timeouts,
+  ClientProcess startDriver(List<String> action, List<String> settings, List<String> timeouts,
       String... extraSettings) {
     List<String> arguments = Stream
         .of(action, settings, HAS_DEFAULT_TIMEOUTS ? List.<String>of() : timeouts, List.of(extraSettings))

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -157,6 +158,17 @@ class StockClientsSuite {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"JAVA, group.protocol=classic", "LIBRDKAFKA, version not supported"})
+  void reportsThatThereIsNoConsumerProtocol(StockClient stock, String expectedText) throws InterruptedException {
+    // That protocol excludes the session timeout, which the other consumers set.
+    try (ClientProcess consumer =
+        stock.startDriver(List.of("consume", bootstrap, log, "group-" + log), List.of("group.protocol=consumer"),
+            List.of())) {
+      assertThat(consumer.awaitLine("error ")).contains(expectedText);
+    }
+  }
+
   @Test
   void kcatWritesReadsInEachRackAndFailsBelowTheFloor() throws InterruptedException {
     appendNatively(RECORDS);
@@ -183,6 +195,8 @@ class StockClientsSuite {
     runTool("TopicCommand", "--create --topic " + log + " --config retention.bytes=16000000");
     assertThat(admin.getSettings(log).settings().retainBytes()).isEqualTo(16_000_000);
     assertThat(runTool("TopicCommand", "--list")).contains(log);
+    assertThat(runTool("TopicCommand", "--describe --topic " + log + " --under-min-isr-partitions"))
+        .doesNotContain("Exception");
     runTool("ConsoleProducer", "--topic " + log + " --command-property acks=all", "first", "second", "third");
     assertThat(runTool("consumer.ConsoleConsumer", "--topic " + log + " --max-messages 3"))
         .containsSubsequence("first\n", "second\n", "third\n");

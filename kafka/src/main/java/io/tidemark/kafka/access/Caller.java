@@ -240,6 +240,11 @@ public final class Caller {
     return callIfAllowed(new Permission.Describe(location.name()), () -> cluster.queryLog(location, query));
   }
 
+  /** Like {@link #queryLog}, but needs no majority, and may get an outdated answer. */
+  public CompletableFuture<Response> queryWithoutBarrier(Response.LogLocation location, Query query) {
+    return callIfAllowed(new Permission.Describe(location.name()), () -> cluster.queryWithoutBarrier(location, query));
+  }
+
   /** Sends a {@link LogRequest.ClaimProducer} to the log's leader. */
   public CompletableFuture<Response> claimProducer(Response.LogLocation location, long producerId, long claimId) {
     return callIfAllowed(Permission.of(Right.APPEND, location.name()),

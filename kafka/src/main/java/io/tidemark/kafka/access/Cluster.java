@@ -238,6 +238,11 @@ public final class Cluster {
     return catchFailure(client.queryLog(toDialed(location), query, CALL_TIMEOUT));
   }
 
+  CompletableFuture<Response> queryWithoutBarrier(Response.LogLocation location, Query query) {
+    return catchFailure(
+        client.callReplicas(toDialed(location), new LogRequest.Inspect(location.logId(), query, true), CALL_TIMEOUT));
+  }
+
   /** Omits the ranges of the nodes that do not answer. */
   CompletableFuture<List<FetchRange>> listFetchRanges(Response.LogLocation location, long clientHash) {
     if (getClusterFormat() < FormatVersion.V2) {

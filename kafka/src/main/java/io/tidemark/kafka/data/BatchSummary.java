@@ -55,6 +55,25 @@ record BatchSummary(int sequence, long timestamp, int recordCount, int keylessCo
         orderedHash, hashSum, firstHash, lastHash);
   }
 
+  /** Returns whether this batch has all sequences of {@code other}, and more. */
+  boolean exceedsSequencesOf(BatchSummary other) {
+    int startIndex = (other.sequence - sequence) & Integer.MAX_VALUE;
+    return !other.isUnknown() && other.recordCount < recordCount && startIndex <= recordCount - other.recordCount;
+  }
+
+  /** Returns whether {@code batch} has these records under the same sequences. */
+  boolean isContainedIn(ByteBuf batch) {
+    var totals = new Accumulator();
+    StoredRecords.computeDigests(batch).stream()
+        .skip((sequence - ProduceHandler.readHeader(batch).sequence()) & Integer.MAX_VALUE).limit(recordCount)
+        .forEach(totals);
+    return totals.recordCount == recordCount && totals.orderedHash == orderedHash;
+  }
+
+  boolean hasFirstRecordIn(ByteBuf batch) {
+    return StoredRecords.computeDigests(batch).stream().anyMatch(digest -> digest.hash() == firstHash);
+  }
+
   /** Ignores the timestamp, which kafkajs changes for a retry. */
   boolean isSameBatch(BatchSummary other) {
     return sequence == other.sequence && recordCount == other.recordCount && orderedHash == other.orderedHash;

@@ -122,6 +122,7 @@ final class ClaimedTopic {
         .chainResponse(callPartitions(partitionCount, (_, log) -> claimLog(log)), Response.class,
             _ -> callPartitions(partitionCount, (index, log) -> readLastBatch(index, log, sentByHash, lastBatches))));
     return Futures.chainResponse(read, Response.class, _ -> findRepeatedBatches(batches, sent, lastBatches)
+        .thenCompose(repeated -> removeRegroupedBatches(batches, sent, repeated))
         .thenApplyAsync(repeated -> finishCheck(sent, lastBatches, repeated), caller.getChannel()));
   }
 
@@ -236,6 +237,25 @@ final class ClaimedTopic {
           ? last.summary().timestamp() >= minTimestamp || others.stream().noneMatch(last::precedesBatch)
           : !isOtherSend.test(last.summary())).toList();
     });
+  }
+
+  /**
+   * A record that keeps its partition and its sequence was not assigned anew, so {@link RegroupedRetries} completes
+   * its batch. A key or an equal record elsewhere in the request could explain that position too.
+   */
+  private CompletableFuture<List<LastBatch>> removeRegroupedBatches(List<Partition<ByteBuf>> batches,
+      Map<Integer, BatchSummary> sent, List<LastBatch> repeated) {
+    return Futures.mapAll(repeated, last -> {
+      BatchSummary retry = sent.getOrDefault(last.index(), BatchSummary.UNKNOWN);
+      if (retry.keylessCount() < retry.recordCount() || !retry.exceedsSequencesOf(last.summary())) {
+        return CompletableFuture.completedFuture(List.of(last));
+      }
+      return Futures.mapAll(batches, batch -> caller.decodeBatch(batch.value(),
+          bytes -> batch.index() == last.index() ? last.summary().isContainedIn(bytes)
+              : !last.summary().hasFirstRecordIn(bytes)))
+          .thenApply(results -> results.stream().allMatch(result -> result.orElse(false)) ? List.<LastBatch>of()
+              : List.of(last));
+    }).thenApply(remaining -> remaining.stream().flatMap(List::stream).toList());
   }
 
   private Response finishCheck(Map<Integer, BatchSummary> sent, Set<LastBatch> lastBatches, List<LastBatch> repeated) {

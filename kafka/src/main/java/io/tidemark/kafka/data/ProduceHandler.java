@@ -62,8 +62,6 @@ public final class ProduceHandler {
   private final RedistributionGuard redistributionGuard;
   private final RenumberingGuard renumberingGuard;
   private CompletableFuture<List<Partition<Outcome>>> lastRequest = CompletableFuture.completedFuture(List.of());
-  /** Of the clients that name no software, only Sarama sends the first version with record batches. */
-  private boolean isSarama;
   private boolean resolving;
   /** Whether the current request has passed {@link #redistributionGuard}. */
   private boolean usesClaims;
@@ -104,8 +102,9 @@ public final class ProduceHandler {
     // The timeout bounds no wait: a leader without a majority steps down, and answers then.
     var options = new Options(request, isTransactional, acks, request.readInt());
     List<Partition<ByteBuf>> batches = request.readPartitions(request::readSlice);
-    isSarama = software == ClientSoftware.UNNAMED && request.getVersion() == FIRST_SERVED_VERSION;
-    boolean mayBeKafkajs = software == ClientSoftware.UNNAMED && !isSarama && acks != 0;
+    // kafkajs negotiates a later version.
+    boolean mayBeKafkajs =
+        software == ClientSoftware.UNNAMED && request.getVersion() > FIRST_SERVED_VERSION && acks != 0;
     boolean mayRedistribute = mayBeKafkajs && caller.getClusterFormat() >= FormatVersion.V4;
     resolving = false;
     if (mayBeKafkajs && batches.isEmpty()) {
@@ -357,11 +356,10 @@ public final class ProduceHandler {
         Optional.empty(), usesClaims ? redistributionGuard.findClaim(location) : Optional.empty());
     // kafkajs retries all partitions if one fails, and then assigns its records without a key to other partitions.
     // Sarama's own retries can give a batch a wrong sequence.
-    CompletableFuture<Response> result =
-        software == ClientSoftware.UNNAMED && (isSarama || location.partitionCount() > 1) && header.producerId() >= 0
-            ? new BatchRetrier(caller).submitBatch(produce, bytes)
-            : caller.getChannel().submitRequest(produce, bytes);
-    if (isSarama && header.producerId() >= 0) {
+    CompletableFuture<Response> result = software == ClientSoftware.UNNAMED && header.producerId() >= 0
+        ? new BatchRetrier(caller).submitBatch(produce, bytes)
+        : caller.getChannel().submitRequest(produce, bytes);
+    if (!software.retriesSameBatch() && header.producerId() >= 0) {
       result = new RegroupedRetries(caller).completeOverlap(location, bytes, header, result);
     }
     return result.thenApply(response -> {
@@ -371,9 +369,9 @@ public final class ProduceHandler {
           && appended.baseOffset() != ProducerTable.UNKNOWN_OFFSET) {
         acknowledged.addBatch(location.logId(), header, appended);
       } else if (response instanceof Failure failure && failure.code() == ErrorCode.SEQUENCE_GAP && isEarliestRetry
-          && !isSarama) {
-        // Retries may never fill this gap. After a permanent error the client raises its epoch. Sarama does not, and
-        // it can send a batch twice before its predecessor.
+          && software != ClientSoftware.UNNAMED) {
+        // Retries may never fill this gap. After a permanent error the client raises its epoch. Those that name no
+        // software do not, and Sarama can send a batch twice before its predecessor.
         epochStartGuard.recordPermanentFailure(location.logId(), header);
         return Failure.of(ErrorCode.INVALID_ARGUMENT, "the records of producer " + header.producerId()
             + " before sequence " + header.sequence() + " are missing, as in a restored or re-created log; "
@@ -404,9 +402,9 @@ public final class ProduceHandler {
       caller.getChannel().execute(acksZeroProducer::closeConnection);
     } else if (!failure.code().isRetriable()) {
       refusals.recordRefusal(KafkaRefusal.PRODUCE, request, topic, failure.message());
-    } else if (isSarama && failure.code() == ErrorCode.SEQUENCE_GAP) {
-      refusals.recordRefusal(KafkaRefusal.PRODUCE, request, topic,
-          failure.message() + ". If Sarama has reported an earlier record as failed, create a new producer");
+    } else if (software == ClientSoftware.UNNAMED && failure.code() == ErrorCode.SEQUENCE_GAP) {
+      refusals.recordRefusal(KafkaRefusal.PRODUCE, request, topic, failure.message()
+          + ". If the client has reported an earlier record as failed, or the log was restored, create a new producer");
     }
     KafkaError error = switch (failure.code()) {
       case NOT_LEADER, REPLICA_UNAVAILABLE -> KafkaError.NOT_LEADER_OR_FOLLOWER;

@@ -20,8 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Completes the retries of Sarama, which never recovers from a refusal. After a lost connection it groups its records
- * anew under their original sequences, so that a retry can overlap stored batches. It can also send new records under
+ * Completes a retry that overlaps stored batches, by comparing its records with theirs. Sarama, for one, groups its
+ * records anew under their original sequences, and never recovers from a refusal. It can also send new records under
  * sequence 0, behind one of its internal markers, so a sequence alone never proves that its records are stored.
  */
 record RegroupedRetries(Caller caller) {

@@ -10,47 +10,57 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Asks every log about its consumers, for Kafka's tools. A result is absent if a log did not answer. */
+/**
+ * Asks every log about its consumers, for Kafka's tools. For a log without a majority, a remaining replica tells which
+ * groups its outage affects. A result is absent if the logs could not be listed.
+ */
 final class ConsumerScan {
-  record Answer<T>(Response.LogLocation log, T value) {}
+  /** {@code response} is a failure if no replica has answered. */
+  record Answer(Response.LogLocation log, Response response, boolean isCurrent) {}
+
+  /** {@code isComplete} is false if no replica of some log has answered. */
+  record ConsumerNames(Set<String> names, boolean isComplete) {}
 
   private ConsumerScan() {}
 
-  /** Returns the logs that list a consumer of this name. */
-  static CompletableFuture<Optional<List<Answer<ConsumerResponse.StartPoint>>>> findRegistrations(Caller caller,
-      String name) {
-    return queryAllLogs(caller, new Query.FindStart(name), ConsumerResponse.StartPoint.class)
-        .thenApply(answers -> answers
-            .map(starts -> starts.stream().filter(start -> start.value().consumer().isPresent()).toList()));
+  /** Returns the answers of the logs that list a consumer of this name, and of those that nothing is known about. */
+  static CompletableFuture<Optional<List<Answer>>> findRegistrations(Caller caller, String name) {
+    return queryAllLogs(caller, new Query.FindStart(name)).thenApply(result -> result.map(answers -> answers.stream()
+        .filter(answer -> answer.response() instanceof ConsumerResponse.StartPoint start ? start.consumer().isPresent()
+            : isTransientFailure(answer.response()))
+        .toList()));
   }
 
-  static CompletableFuture<Optional<List<String>>> listNames(Caller caller) {
-    return queryAllLogs(caller, new Query.ListConsumers(), ConsumerResponse.ConsumerList.class)
-        .thenApply(answers -> answers.map(lists -> lists.stream().flatMap(list -> list.value().consumers().stream())
-            .map(ConsumerInfo::name).map(ShardNames::getConsumerName).toList()));
+  static CompletableFuture<Optional<ConsumerNames>> listNames(Caller caller) {
+    return queryAllLogs(caller, new Query.ListConsumers()).thenApply(result -> result.map(answers -> new ConsumerNames(
+        answers.stream()
+            .flatMap(answer -> answer.response() instanceof ConsumerResponse.ConsumerList list
+                ? list.consumers().stream()
+                : Stream.empty())
+            .map(ConsumerInfo::name).map(ShardNames::getConsumerName).collect(Collectors.toSet()),
+        answers.stream().noneMatch(answer -> isTransientFailure(answer.response())))));
   }
 
-  private static <T> CompletableFuture<Optional<List<Answer<T>>>> queryAllLogs(Caller caller, Query query,
-      Class<T> type) {
-    return caller.listLogs().thenCompose(listed -> {
-      if (!(listed instanceof Response.LogList(List<Response.LogLocation> logs, _))) {
-        return CompletableFuture.completedFuture(Optional.empty());
-      }
-      return Futures
-          .mapAll(logs, log -> caller.queryLog(log, query).thenApply(it -> new Answer<>(log, it)))
-          .thenApply(answers -> selectAnswers(answers, type));
-    });
+  private static CompletableFuture<Optional<List<Answer>>> queryAllLogs(Caller caller, Query query) {
+    return caller.listLogs()
+        .thenCompose(listed -> listed instanceof Response.LogList(List<Response.LogLocation> logs, _)
+            ? Futures.mapAll(logs, log -> queryLog(caller, log, query)).thenApply(Optional::of)
+            : CompletableFuture.completedFuture(Optional.empty()));
   }
 
-  /** Leaves out the logs that refuse for good, such as one that was deleted meanwhile. */
-  private static <T> Optional<List<Answer<T>>> selectAnswers(List<Answer<Response>> answers, Class<T> type) {
-    if (answers.stream().anyMatch(answer -> KafkaError.fromResponse(answer.value(), KafkaError.REQUEST_TIMED_OUT,
-        KafkaError.NONE) == KafkaError.REQUEST_TIMED_OUT)) {
-      return Optional.empty();
-    }
-    return Optional.of(answers.stream().filter(answer -> type.isInstance(answer.value()))
-        .map(answer -> new Answer<>(answer.log(), type.cast(answer.value()))).toList());
+  private static CompletableFuture<Answer> queryLog(Caller caller, Response.LogLocation log, Query query) {
+    return caller.queryLog(log, query).thenCompose(response -> isTransientFailure(response)
+        ? caller.queryWithoutBarrier(log, query).thenApply(local -> new Answer(log, local, false))
+        : CompletableFuture.completedFuture(new Answer(log, response, true)));
+  }
+
+  /** A log that refuses permanently, such as one that was deleted meanwhile, has no consumers to show. */
+  private static boolean isTransientFailure(Response response) {
+    return KafkaError.fromGroupResponse(response) == KafkaError.COORDINATOR_LOAD_IN_PROGRESS;
   }
 }

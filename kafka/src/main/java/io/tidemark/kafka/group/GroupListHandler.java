@@ -14,18 +14,21 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Shows groups to Kafka's tools. Every consumer is a group, whichever protocol registered it. */
 public record GroupListHandler(Cluster cluster, GroupCoordinator coordinator, Caller caller,
     ObservedEpochs observedEpochs) {
+  private static final String UNKNOWN_GROUP_STATE = "Dead";
+
   /** Clients ask every node and merge the answers, so only the replicas of the metadata log do the work. */
   public CompletableFuture<Reply> handleListGroups() {
-    CompletableFuture<Optional<List<String>>> consumers = cluster.holdsMetadataReplica()
-        ? ConsumerScan.listNames(caller)
-        : CompletableFuture.completedFuture(Optional.of(List.of()));
+    CompletableFuture<Optional<Set<String>>> consumers = cluster.holdsMetadataReplica()
+        ? ConsumerScan.listNames(caller).thenApply(found -> found.map(ConsumerScan.ConsumerNames::names))
+        : CompletableFuture.completedFuture(Optional.of(Set.of()));
     return consumers.thenCombine(coordinator.listGroups(caller), (names, active) -> {
       Map<String, String> types = new TreeMap<>(active);
-      names.orElse(List.of()).forEach(name -> types.putIfAbsent(name, JoinRequest.CONSUMER_PROTOCOL));
+      names.orElse(Set.of()).forEach(name -> types.putIfAbsent(name, JoinRequest.CONSUMER_PROTOCOL));
       return output -> output.writeThrottleTime(1)
           .writeError(names.isPresent() ? KafkaError.NONE : KafkaError.COORDINATOR_LOAD_IN_PROGRESS)
           .writeArray(types.entrySet(),
@@ -36,25 +39,34 @@ public record GroupListHandler(Cluster cluster, GroupCoordinator coordinator, Ca
   public CompletableFuture<Reply> handleDescribeGroups(Request request) {
     List<String> groupIds = request.readArray(request::readString).stream().distinct().toList();
     observedEpochs.markAsTool();
-    return ConsumerScan.listNames(caller).thenApply(names -> names.map(Set::copyOf))
-        .thenCompose(names -> Futures.mapAll(groupIds, groupId -> {
-          String name = GroupIds.toConsumerName(groupId);
-          return coordinator.describeGroup(caller, name)
-              .thenApply(description -> Map.entry(groupId, completeDescription(name, description, names)));
-        }))
-        .thenApply(groups -> output -> output.writeThrottleTime(1).writeArray(groups,
-            group -> writeGroup(output, group.getKey(), group.getValue())));
+    return Futures.mapAll(groupIds, groupId -> coordinator.describeGroup(caller, GroupIds.toConsumerName(groupId)))
+        .thenCompose(descriptions -> (descriptions.stream().anyMatch(GroupListHandler::isEmpty)
+            ? ConsumerScan.listNames(caller)
+            : CompletableFuture.completedFuture(Optional.<ConsumerScan.ConsumerNames>empty()))
+            .thenApply(consumers -> IntStream.range(0, groupIds.size()).mapToObj(index -> Map.entry(groupIds.get(index),
+                completeDescription(GroupIds.toConsumerName(groupIds.get(index)), descriptions.get(index), consumers)))
+                .toList()))
+        .thenApply(groups -> {
+          groups.stream().filter(group -> !group.getValue().state().equals(UNKNOWN_GROUP_STATE))
+              .forEach(group -> observedEpochs.recordDescription(GroupIds.toConsumerName(group.getKey())));
+          return output -> output.writeThrottleTime(1).writeArray(groups,
+              group -> writeGroup(output, group.getKey(), group.getValue()));
+        });
+  }
+
+  private static boolean isEmpty(Group.Description description) {
+    return description.error() == KafkaError.NONE && description.members().isEmpty();
   }
 
   /** A group without members exists only if it is a consumer of some log. */
   private static Group.Description completeDescription(String groupId, Group.Description description,
-      Optional<Set<String>> consumerNames) {
-    if (description.error() != KafkaError.NONE || !description.members().isEmpty()) {
+      Optional<ConsumerScan.ConsumerNames> consumers) {
+    if (!isEmpty(description) || consumers.filter(found -> found.names().contains(groupId)).isPresent()) {
       return description;
     }
-    return consumerNames
-        .map(names -> names.contains(groupId) ? description : Group.Description.withoutMembers(KafkaError.NONE, "Dead"))
-        .orElse(Group.Description.withoutMembers(KafkaError.COORDINATOR_LOAD_IN_PROGRESS, ""));
+    return consumers.filter(ConsumerScan.ConsumerNames::isComplete).isPresent()
+        ? Group.Description.withoutMembers(KafkaError.NONE, UNKNOWN_GROUP_STATE)
+        : Group.Description.withoutMembers(KafkaError.COORDINATOR_LOAD_IN_PROGRESS, "");
   }
 
   private static void writeGroup(ResponseWriter output, String groupId, Group.Description group) {

@@ -3,11 +3,13 @@ package io.tidemark.kafka.group;
 import io.tidemark.kafka.access.Caller;
 import io.tidemark.kafka.access.Cluster;
 import io.tidemark.kafka.access.Futures;
+import io.tidemark.kafka.access.Refusals;
 import io.tidemark.kafka.data.ProduceHandler;
 import io.tidemark.kafka.wire.KafkaError;
 import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,5 +83,18 @@ public record MembershipHandler(Cluster cluster, GroupCoordinator coordinator, C
   private static Reply refuseLookup(KafkaError error, String message) {
     return output -> output.writeThrottleTime(1).writeError(error).writeStringSince(1, message).writeInt(-1)
         .writeString("").writeInt(-1);
+  }
+
+  /** Answers as a Kafka broker does on which the protocol of KIP-848 is disabled. */
+  public static Reply refuseConsumerProtocol(Request request, Refusals refusals) {
+    String reason = "Tidemark has no group.protocol=consumer; set group.protocol=classic";
+    refusals.recordRefusal(KafkaRefusal.JOIN, request, "group.protocol=consumer", reason);
+    return output -> output.writeByte(0) // The header's tagged fields.
+        .writeThrottleTime(0).writeError(KafkaError.UNSUPPORTED_VERSION).writeShortCompactString(reason)
+        .writeByte(0) // No member id.
+        .writeInt(0) // Member epoch.
+        .writeInt(0) // Heartbeat interval.
+        .writeByte(-1) // No assignment.
+        .writeByte(0); // Tagged fields.
   }
 }

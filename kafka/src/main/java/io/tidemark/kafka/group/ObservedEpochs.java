@@ -4,8 +4,10 @@ import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Response;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 
 /**
  * The consumer epochs under which one connection last read or committed checkpoints. They fence a client outside a
@@ -21,6 +23,7 @@ public final class ObservedEpochs {
   private record Observation(long logId, OptionalLong epoch, long maxOffset) {}
 
   private final SequencedMap<Key, Observation> observations = new LinkedHashMap<>();
+  private final SequencedSet<String> describedGroupIds = new LinkedHashSet<>();
   private volatile boolean hasDescribedGroups;
 
   /** Records that the client has described groups, which tools do and consumers do not. */
@@ -31,6 +34,19 @@ public final class ObservedEpochs {
   /** Returns whether the client acts for an operator, and reads no records at the offsets that it reads or commits. */
   boolean isTool(Request request) {
     return hasDescribedGroups || request.hasAdminClientId();
+  }
+
+  /** Records that the client has described a group, and was not told that it does not exist. */
+  synchronized void recordDescription(String groupId) {
+    describedGroupIds.addLast(groupId);
+    if (describedGroupIds.size() > MAX_ENTRY_COUNT) {
+      describedGroupIds.removeFirst();
+    }
+  }
+
+  /** Unlike {@link #isTool}, excludes a client that looks for its new group before it starts to read. */
+  synchronized boolean isObserver(Request request, String groupId) {
+    return describedGroupIds.contains(groupId) || request.hasAdminClientId();
   }
 
   /** Records the epoch of a client that has read the checkpoint, or has committed. */

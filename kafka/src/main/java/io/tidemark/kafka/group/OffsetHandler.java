@@ -11,6 +11,7 @@ import io.tidemark.kafka.wire.Reply;
 import io.tidemark.kafka.wire.Request;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.ConsumerResponse;
+import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.server.metrics.KafkaRefusal;
 import java.util.List;
@@ -26,6 +27,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
    * -1 it would apply auto.offset.reset and skip records.
    */
   private static final long LIBRDKAFKA_STORED_OFFSET = -1_000;
+  private static final Committed NO_OFFSET = new Committed(KafkaError.NONE, -1, "");
   private static final Set<KafkaError> PARTITION_ONLY_ERRORS =
       Set.of(KafkaError.NONE, KafkaError.UNKNOWN_TOPIC_OR_PARTITION, KafkaError.UNSTABLE_OFFSET_COMMIT);
 
@@ -55,7 +57,7 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
         .thenApply(errors -> output -> output.writeThrottleTime(3).writePartitions(errors, output::writeError));
   }
 
-  /** Never answers -1 without an error, on which a client would choose its own offset. Any node serves it. */
+  /** Only an observer gets -1 without an error, on which a reader would choose its own offset. Any node serves it. */
   public CompletableFuture<Reply> handleOffsetFetch(Request request) {
     String groupId = GroupIds.toConsumerName(request.readString());
     List<Partition<String>> partitions = request.readNullablePartitions(() -> groupId);
@@ -64,30 +66,44 @@ public record OffsetHandler(GroupCoordinator coordinator, Caller caller, Refusal
     }
     if (partitions == null) {
       return ConsumerScan.findRegistrations(caller, groupId).thenApply(found -> found
-          .map(starts -> createReply(starts.stream().map(start -> {
-            observedEpochs.recordEpoch(start.log(), groupId, ConsumerLease.getEpoch(start.value()));
-            String logName = start.log().name();
-            return new Partition<>(Partitions.getLogName(logName), Partitions.findIndex(logName).orElse(0),
-                translateStart(request, logName, groupId, start.value(), true));
-          }).toList())).orElse(createReply(List.of(), KafkaError.COORDINATOR_LOAD_IN_PROGRESS)));
+          .filter(answers -> answers.stream()
+              .allMatch(answer -> answer.isCurrent() || answer.response() instanceof Failure))
+          .map(answers -> createListReply(request, groupId, answers))
+          .orElse(createReply(List.of(), KafkaError.COORDINATOR_LOAD_IN_PROGRESS)));
     }
     return Futures.mapPartitions(partitions, partition -> findCommitted(request, partition))
         .thenApply(OffsetHandler::createReply);
   }
 
+  /** The group may be registered on a log of which no replica has answered, so that log alone gets an error. */
+  private Reply createListReply(Request request, String groupId, List<ConsumerScan.Answer> answers) {
+    return createReply(answers.stream().map(answer -> {
+      String logName = answer.log().name();
+      Committed committed = new Committed(KafkaError.COORDINATOR_LOAD_IN_PROGRESS, -1, "");
+      if (answer.response() instanceof ConsumerResponse.StartPoint start) {
+        observedEpochs.recordEpoch(answer.log(), groupId, ConsumerLease.getEpoch(start));
+        committed = translateStart(request, logName, groupId, start, true);
+      }
+      return new Partition<>(Partitions.getLogName(logName), Partitions.findIndex(logName).orElse(0), committed);
+    }).toList(), KafkaError.NONE);
+  }
+
   private CompletableFuture<Committed> findCommitted(Request request, Partition<String> partition) {
     String groupId = partition.value();
     boolean isTool = observedEpochs.isTool(request);
+    boolean isObserver = observedEpochs.isObserver(request, groupId);
     return caller.callLog(partition, log -> new NonMemberOffsets(caller, log, groupId, observedEpochs).readCheckpoint())
         .thenApply(response -> {
           if (response instanceof ConsumerResponse.StartPoint start) {
-            return translateStart(request, partition.formatKey(), groupId, start, isTool);
+            return isObserver && start.consumer().isEmpty() ? NO_OFFSET
+                : translateStart(request, partition.formatKey(), groupId, start, isTool);
           }
           // librdkafka does not ask again after an error, and the group will be new to the log that is created later.
           KafkaError error = KafkaError.fromGroupResponse(response);
-          return error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION && partition.index() == 0
-              ? new Committed(KafkaError.NONE, 0, "")
-              : translateError(error);
+          if (error == KafkaError.UNKNOWN_TOPIC_OR_PARTITION && partition.index() == 0) {
+            return isObserver ? NO_OFFSET : new Committed(KafkaError.NONE, 0, "");
+          }
+          return translateError(error);
         });
   }
 

@@ -51,7 +51,8 @@ public record DescribeConfigsHandler(Caller caller) {
     }
     return caller.callLog(new Partition<>(resource.name(), 0, resource), log -> Futures.chainResponse(
         caller.queryLog(log, new Query.GetSettings()), Response.Settings.class, settings -> {
-          entries.putAll(TopicConfigs.describeSettings(settings.settings()));
+          entries.putAll(TopicConfigs.describeSettings(settings.settings(),
+              log.replicas().size() - log.readReplicaIds().size()));
           return log.partitionCount() > 1 ? describePartitions(resource, log.partitionCount(), entries)
               : caller.queryLog(log, new Query.FindStart("")).thenApply(start -> addStart("tidemark.", start, entries));
         })).thenApply(response -> {

@@ -158,7 +158,7 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
   private List<PartitionState> assignSingleBroker(List<PartitionState> partitions, Request request) {
     // Until format 3, another node might run a release that does not forward.
     int brokerId = cluster.getClusterFormat() < FormatVersion.V3 ? cluster.getConfig().nodeId()
-        : selectSingleBroker(partitions);
+        : selectSingleBroker(partitions, request.getClientId());
     // kafkajs discards a response in which any partition lacks a leader. Other clients avoid that partition.
     boolean namesAll = request.getVersion() == KAFKAJS_VERSION
         && partitions.stream().anyMatch(partition -> partition.leaderId() >= 0);
@@ -168,9 +168,11 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
 
   /**
    * A lagging replica may fail fetches, or be cut off from its leader, so the broker with the fewest of those is
-   * chosen. A leader saves a hop, and so does each replica.
+   * chosen. A leader saves a hop, and so does each replica. A hash spreads the clients over the equal brokers. It
+   * omits this node's id, since a client asks any node, and must not be moved without need.
    */
-  private int selectSingleBroker(List<PartitionState> partitions) {
+  private int selectSingleBroker(List<PartitionState> partitions, String clientId) {
+    String firstTopic = partitions.stream().map(PartitionState::name).min(Comparator.naturalOrder()).orElse("");
     Set<Integer> leaderIds = partitions.stream().map(PartitionState::leaderId).collect(Collectors.toSet());
     return partitions.stream().flatMap(partition -> partition.inSyncIds().stream()).distinct()
         .filter(id -> cluster.getBrokers().findBroker(id).isPresent())
@@ -178,7 +180,9 @@ public record MetadataHandler(Cluster cluster, Caller caller, ProxyBrokers proxi
             partitions.stream().filter(partition -> !partition.replicaIds().contains(id)).count()))
         .min(Comparator.comparingLong(Candidate::laggingCount)
             .thenComparing(candidate -> !leaderIds.contains(candidate.id()))
-            .thenComparingLong(Candidate::missingCount).thenComparingInt(Candidate::id))
+            .thenComparingLong(Candidate::missingCount)
+            .thenComparingLong(
+                candidate -> caller.computeClientHash(clientId + "/" + firstTopic + "/" + candidate.id())))
         .map(Candidate::id).orElse(-1);
   }
 

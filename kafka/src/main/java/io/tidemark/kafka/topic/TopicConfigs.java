@@ -31,12 +31,16 @@ final class TopicConfigs {
   }
 
   /** Returns the settings, and the entries that Kafka's applications check. */
-  static Map<String, String> describeSettings(LogSettings settings) {
+  static Map<String, String> describeSettings(LogSettings settings, int voterCount) {
     Map<String, String> entries = settings.toMap();
     entries.put(CLEANUP_POLICY, settings.snapshotPolicy() == LogSettings.SnapshotPolicy.NONE ? "compact" : "delete");
     entries.put("retention.ms", "-1");
     entries.put("retention.bytes", settings.retainBytes() == 0 ? "-1" : Long.toString(settings.retainBytes()));
     entries.put("max.message.bytes", Integer.toString(settings.maxRecordBytes()));
+    entries.put("min.insync.replicas", Integer.toString(voterCount / 2 + 1));
+    entries.put("message.timestamp.type", "CreateTime");
+    entries.put("compression.type", "producer");
+    entries.put("unclean.leader.election.enable", "false");
     return entries;
   }
 

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * The requests that the listener advertises. No version has flexible encoding, topic ids or reliable leader epochs.
+ * The requests that the listener advertises. No served version has flexible encoding, topic ids or reliable epochs.
  * librdkafka enables a feature only if the range includes certain old versions, and Sarama, aiokafka and kafka-go send
  * some versions without negotiation, so the minimums must not rise.
  */
@@ -30,7 +30,9 @@ public enum ApiKey {
   INIT_PRODUCER_ID(22, 0, 1),
   DESCRIBE_CONFIGS(32, 0, 3),
   SASL_AUTHENTICATE(36, 0, 1),
-  CREATE_PARTITIONS(37, 0, 1);
+  CREATE_PARTITIONS(37, 0, 1),
+  /** Always refused. Unless it is advertised, librdkafka with group.protocol=consumer waits without an error. */
+  CONSUMER_GROUP_HEARTBEAT(68, 0, 1);
 
   private static final List<ApiKey> KEYS = List.of(values());
 

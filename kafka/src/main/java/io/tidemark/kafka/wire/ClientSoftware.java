@@ -18,6 +18,11 @@ public enum ClientSoftware {
     return isLibrdkafka() || this == OTHER;
   }
 
+  /** Returns whether a retry is known to repeat its first attempt, so that its sequence identifies its records. */
+  public boolean retriesSameBatch() {
+    return this == JAVA || isLibrdkafka();
+  }
+
   /** Returns whether the client has named librdkafka or one of its bindings. */
   public boolean isLibrdkafka() {
     return this == RECENT_LIBRDKAFKA || this == LIBRDKAFKA;

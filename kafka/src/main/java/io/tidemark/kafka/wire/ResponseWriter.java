@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +90,13 @@ public final class ResponseWriter {
     byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
     int length = Math.min(bytes.length, Short.MAX_VALUE);
     fields.writeShort(length).writeBytes(bytes, 0, length);
+    return this;
+  }
+
+  /** Writes a compact string of fewer than 127 bytes, whose length takes one byte. */
+  public ResponseWriter writeShortCompactString(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    fields.writeByte(Objects.checkIndex(bytes.length, Byte.MAX_VALUE) + 1).writeBytes(bytes);
     return this;
   }
 

@@ -193,9 +193,19 @@ public sealed interface LogRequest extends Message
     }
   }
 
-  /** Answers a query from the replicated state, after a ReadIndex barrier. Any active replica serves it. */
+  /**
+   * Answers a query from the replicated state, after a ReadIndex barrier. Any active replica serves it.
+   *
+   * @param local whether to skip the barrier, so that a log without a majority gives a possibly outdated answer.
+   *        Release 0.4.0 ignores it
+   */
   @WireTag(22)
-  record Inspect(long logId, Query query) implements LogRequest {}
+  record Inspect(long logId, Query query, boolean local) implements LogRequest {
+    /** Asks for a current answer. */
+    public Inspect(long logId, Query query) {
+      this(logId, query, false);
+    }
+  }
 
   /**
    * Opens a subscription, identified by the frame's request id. The replica sends {@link ReadResponse.Subscribed}, then

@@ -96,6 +96,7 @@ final class ReplicaRequests {
       case LogRequest.Control control -> handleControl(control, responder);
       case LogRequest.RenewShards renew -> renewShards(renew, responder);
       case ReplicaRequest.ChangeMembership change -> responder.respond(replica.changeMembership(change));
+      case LogRequest.Inspect inspect when inspect.local() && raft.canServeReads() -> answerQuery(inspect, responder);
       case LogRequest.Inspect inspect -> raft.addReadBarrier(passed -> {
         if (passed) {
           answerQuery(inspect, responder);
