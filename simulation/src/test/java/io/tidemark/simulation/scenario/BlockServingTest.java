@@ -18,6 +18,7 @@ import io.tidemark.simulation.cluster.CheckedBlockStream.Fetch;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
@@ -96,8 +97,11 @@ class BlockServingTest extends Scenario {
     }
   }
 
-  @Test
-  void refusesStoredRecordsBelowTheFloorButNotLaterOnesOfARequestWithAnOldOffset() {
+  /** A large segment stays on the disk after the cut, and small ones are deleted. */
+  @ParameterizedTest
+  @ValueSource(strings = {"16KiB", "4MiB"})
+  void refusesRecordsBelowTheFloorButNotLaterOnesOfARequestWithAnOldOffset(String segmentBytes) {
+    updateSettings(Map.of("segment-bytes", segmentBytes));
     appendRecords(40);
     long floorPosition = getEndPosition();
     publishSnapshot();
