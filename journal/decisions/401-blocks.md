@@ -40,18 +40,25 @@ One pushed subscription stays the default. It needs no requests, shares its buff
 local readers of a proxy and older clients use. A reader changes to the proxies' fetcher under the rule that used to start
 stripes: 150 ms of congestion while its listener keeps up.
 
-That deleted about 2,400 lines of the product and added 270. It has two costs:
+Its cost is lag on slow links, since stripes divided a log by batches and blocks divide it by 64 KiB. The highest lag in
+the simulator, at 15 MB/s:
 
-- **Lag on slow links.** Stripes divided a log by batches, and blocks by 64 KiB. The highest lag in the simulator, at
-  15 MB/s:
+| Links to the followers, MB/s | Stripes | Blocks | Blocks, with replicas weighted by latency |
+| --- | --- | --- | --- |
+| 9, 9 and 9 | Below 20 ms | 20 ms | 24 ms |
+| 2, 6, 9 and 13 | Below 20 ms | 68 to 82 ms | 38 to 40 ms |
 
-  | Links to the followers, MB/s | Stripes | Blocks | Blocks, with replicas weighted by latency |
-  | --- | --- | --- | --- |
-  | 9, 9 and 9 | Below 20 ms | 20 ms | 24 ms |
-  | 2, 6, 9 and 13 | Below 20 ms | 68 to 82 ms | 38 to 40 ms |
+Real links are ten times as fast. The weighting was not adopted, since it helps only beside a very slow link.
 
-  Real links are ten times as fast. The weighting was not adopted, since it helps only beside a very slow link.
-- **Readers of one process no longer share a copy.** A proxy does that for a whole host, without lenders and borrowers.
+## Readers of one process
+
+The first version (`df32ccf4`) deleted the shared subscriptions without a successor, since a proxy gives a whole host one
+copy. That was a wrong guess: when a proxy dies, its eight readers need 1,250 MB/s through a link of 240, and never catch
+up. They now share blocks. One fetches and keeps up to 32 MiB, and the others take their parts from there. Readers that
+begin together wait for the last of them, if it is at most 16 MiB behind. None waits for one whose listener is blocked.
+
+A cached part is no permission. Each other reader renews an empty subscription every second, and takes older parts only
+once the supplier has continued them after that reader's own barrier.
 
 ## Disk reads of a cold reader
 
