@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A Kafka reader with assign must not continue at its old offset after a restore of all nodes has given that offset to other records.
+"""A Kafka reader with assign must not continue at its old offset after a restore of all nodes has lost its records.
 
 CONTROL=1 assigns the log again.
 """
@@ -28,16 +28,17 @@ def check_behavior() -> tuple[bool, str]:
         message = reader.poll(60)
         require(message is not None, "no record and no error within 60 s")
         outcome = f"the first offset after the restore was {message.offset()}; error: {message.error()}"
+        new_offset = cluster.call("log", "status", LOG)[0]["lost_ranges"][0]["to_offset"]
         if IS_CONTROL:
-            return not message.error() and message.offset() == 0, outcome
+            return not message.error() and message.offset() == new_offset, outcome
         if not message.error() or message.error().code() != POLICY_VIOLATION:
             return False, outcome
-        cluster.call("log", "resume-kafka", LOG)
+        new_offset += 200
         with contextlib.closing(create_kafka_reader(cluster)) as successor:
-            successor.assign([TopicPartition(LOG, 0, 200)])
+            successor.assign([TopicPartition(LOG, 0, new_offset)])
             record = successor.poll(60)
-            return record is not None and not record.error() and record.offset() == 200, (
-                f"the reader got {message.error()}; after 'log resume-kafka', a new one got offset "
+            return record is not None and not record.error() and record.offset() == new_offset, (
+                f"the reader got {message.error()}; above the lost range, a new one got offset "
                 f"{record and record.offset()} with error {record and record.error()}")
 
 

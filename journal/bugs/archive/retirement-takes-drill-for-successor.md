@@ -27,3 +27,5 @@ from the successor. Nor can it if both have the same cluster id and run release 
 **Test.** `ArchiveDrillTest`.
 
 **A further open case,** from an independent model-run test of that fix: the successor has restored its logs only with `--to`. `requireCommonSuccessor` then takes it for a drill, which leaves the real drill as the only candidate. No test shows this case.
+
+**Final fix.** The operator [names the successor](../../decisions/441-named-successor-and-missing-logs.md), which closes both cases.

@@ -5,10 +5,12 @@ import io.tidemark.client.PartitionOffset;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.LostPosition;
 import io.tidemark.protocol.model.MissingRange;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -37,7 +39,8 @@ public class OperationFailure extends RuntimeException {
   public static OperationFailure fromException(TidemarkException exception) {
     Failure failure = exception.getFailure();
     return new OperationFailure(failure.code().name(), failure.message(),
-        failure.missingRange().map(OperationFailure::convertMissingRange).orElseGet(JsonObject::new));
+        failure.missingRange().map(OperationFailure::convertMissingRange)
+            .or(() -> failure.lostPosition().map(OperationFailure::convertLostPosition)).orElseGet(JsonObject::new));
   }
 
   /** Converts the failure of the record at {@code lineNumber}, counted from 1, of an append's input. */
@@ -90,12 +93,20 @@ public class OperationFailure extends RuntimeException {
   }
 
   private static JsonObject convertMissingRange(MissingRange range) {
-    return new JsonObject().put("from_offset", range.fromOffset()).put("floor_offset", range.floorOffset())
-        .put("snapshot_id", range.snapshot().map(SnapshotInfo::snapshotId))
-        .put("snapshot_offset", range.snapshot().map(SnapshotInfo::offset))
-        .put("snapshot_kind", range.snapshot().map(SnapshotInfo::kind))
-        .put("snapshot_form", range.snapshot().map(SnapshotInfo::form))
+    return new JsonObject().put("from_offset", range.fromOffset())
+        .putAll(convertRestart(range.floorOffset(), range.snapshot()))
         .put("kind_matches", range.kindMatches())
         .put("decision_id", range.decisionId() == 0 ? null : range.decisionId());
+  }
+
+  private static JsonObject convertLostPosition(LostPosition position) {
+    return new JsonObject().put("lost_range", Results.convertLostRange(position.range()))
+        .putAll(convertRestart(position.floorOffset(), position.snapshot()));
+  }
+
+  private static JsonObject convertRestart(long floorOffset, Optional<SnapshotInfo> snapshot) {
+    return new JsonObject().put("floor_offset", floorOffset).put("snapshot_id", snapshot.map(SnapshotInfo::snapshotId))
+        .put("snapshot_offset", snapshot.map(SnapshotInfo::offset))
+        .put("snapshot_kind", snapshot.map(SnapshotInfo::kind)).put("snapshot_form", snapshot.map(SnapshotInfo::form));
   }
 }

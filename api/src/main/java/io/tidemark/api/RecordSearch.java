@@ -9,6 +9,7 @@ import io.tidemark.client.NumberLookup;
 import io.tidemark.client.RecordBatch;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.protocol.ErrorCode;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.record.Header;
 import io.tidemark.protocol.record.RecordDigests;
 import java.time.Duration;
@@ -64,6 +65,7 @@ public final class RecordSearch implements AutoCloseable {
   private @Nullable LogReader reader;
   private Iterator<LogRecord> records = Collections.emptyIterator();
   private Runnable releaseHeap = () -> {};
+  private @Nullable LostRanges lostRanges;
   private long nextOffset;
   private long firstReadableOffset;
   private long remainingScanCount = MAX_SCANNED_RECORDS;
@@ -121,10 +123,15 @@ public final class RecordSearch implements AutoCloseable {
     long upperOffset = endOffset;
     int windowSize = Math.max(MIN_WINDOW_RECORDS, digests.length);
     while (missingCount > 0 && upperOffset > Math.max(minOffset, firstReadableOffset)) {
-      long lowerOffset = Math.max(Math.max(minOffset, firstReadableOffset), upperOffset - windowSize);
+      long lowerOffset;
       long[] stored;
       long[] storedNumbers;
       try {
+        LostRanges lost =
+            loadLostRanges(Math.max(Math.max(minOffset, firstReadableOffset), upperOffset - windowSize));
+        upperOffset = lost.findPreviousEndOffset(upperOffset);
+        lowerOffset = Math.max(Math.max(minOffset, firstReadableOffset),
+            Math.max(lost.findDenseStartOffset(upperOffset), upperOffset - windowSize));
         stored = LongStream.range(lowerOffset, upperOffset).map(offset -> computeDigest(readRecord(offset))).toArray();
         storedNumbers = findNumbers(lowerOffset, stored, sortedDigests);
       } catch (TidemarkException e) {
@@ -169,19 +176,41 @@ public final class RecordSearch implements AutoCloseable {
     if (minOffset < firstReadableOffset) {
       return Result.UNKNOWN;
     }
-    long lastOffset = Math.min(maxOffset, minOffset + remainingScanCount);
     try {
-      for (long offset = minOffset; offset <= lastOffset; offset++) {
+      LostRanges lost = loadLostRanges(minOffset);
+      long lastOffset = Math.min(maxOffset, lost.addRecords(minOffset, remainingScanCount));
+      for (long offset = lost.findNextOffset(minOffset); offset <= lastOffset; offset = lost.addRecords(offset, 1)) {
         if (isExpected.test(readRecord(offset))) {
           return Result.FOUND;
         }
       }
-      remainingScanCount -= Math.max(0, lastOffset - minOffset);
+      remainingScanCount -= Math.max(0, lost.countRecords(minOffset, lastOffset));
       return lastOffset == maxOffset ? Result.ABSENT : Result.UNKNOWN;
     } catch (TidemarkException e) {
       skipUnreadable(e);
       return Result.UNKNOWN;
     }
+  }
+
+  /** The first call opens a reader at {@code offset}, or after the lost range that it is in. */
+  private LostRanges loadLostRanges(long offset) {
+    if (lostRanges == null) {
+      try {
+        lostRanges = openReaderAt(offset).getLostRanges();
+      } catch (TidemarkException e) {
+        lostRanges = openReaderAt(e.findLostPosition().orElseThrow(() -> e).range().toOffset()).getLostRanges();
+      }
+    }
+    return lostRanges;
+  }
+
+  private LogReader openReaderAt(long offset) {
+    if (reader == null || offset != nextOffset) {
+      close();
+      reader = source.openReader(offset);
+      nextOffset = offset;
+    }
+    return reader;
   }
 
   /** Notes which records are deleted or may not be read, and throws any other {@code failure}. */
@@ -201,12 +230,7 @@ public final class RecordSearch implements AutoCloseable {
   }
 
   private LogRecord readRecord(long offset) {
-    LogReader current = reader;
-    if (current == null || offset != nextOffset) {
-      close();
-      current = source.openReader(offset);
-      reader = current;
-    }
+    LogReader current = openReaderAt(offset);
     while (!records.hasNext()) {
       if (current.isAtEnd()) {
         throw TidemarkException.of(ErrorCode.UNKNOWN_LOG, "the log was created again during the duplicate check");

@@ -5,6 +5,7 @@ import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.LostRange;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.ReplicaStatus;
@@ -60,8 +61,9 @@ public final class Results {
     return createLogResult(logName).put("transfer_started", true);
   }
 
-  public static JsonObject convertKafkaResumption(String logName, boolean wasSuspended) {
-    return createLogResult(logName).put("was_suspended", wasSuspended);
+  public static JsonObject convertLostRange(LostRange range) {
+    return new JsonObject().put("from_offset", range.fromOffset()).put("to_offset", range.toOffset())
+        .put("decision", range.decisionId()).put("shared_offset", range.sharedOffset());
   }
 
   public static JsonObject convertLogStatus(LogStatus status) {
@@ -70,6 +72,7 @@ public final class Results {
         .put("commit_offset", status.confirmed() ? status.commitOffset() : null)
         .put("archived_offset", status.findArchivedOffset())
         .put("local_floor_offset", status.getLocalFloorOffset())
+        .put("lost_ranges", status.getLostRanges().ranges().stream().map(Results::convertLostRange).toList())
         .put("membership", status.findMembership().map(Results::convertMembership))
         .put("replicas", status.replicas().stream().sorted(Comparator.comparingInt(replica -> replica.node().nodeId()))
             .map(replica -> convertReplica(replica, status.findRole(replica.node().nodeId()))).toList());

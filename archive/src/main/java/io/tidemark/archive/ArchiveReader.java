@@ -3,6 +3,8 @@ package io.tidemark.archive;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.Entry;
+import io.tidemark.core.log.EntryHeader;
+import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.state.DataEntries;
@@ -110,6 +112,14 @@ public final class ArchiveReader {
     awaitResult(createTree(manifest).findBlock(range -> range.endOffset() > fromOffset))
         .ifPresent(block -> visitFromIndex(manifest, block.range().firstIndex(),
             entry -> entry.header().getEndOffset() <= fromOffset || visitor.test(entry)));
+  }
+
+  /** Returns the lost range that a reader whose next offset is {@code position} is inside, as its entry's header. */
+  public Optional<EntryHeader> findLostRange(Manifest manifest, long position) {
+    List<EntryHeader> headers = new ArrayList<>();
+    visitEntries(manifest, position, entry -> !headers.add(entry.header()));
+    return headers.stream().filter(header -> header.type() == EntryType.LOST_RANGE && header.firstOffset() < position)
+        .findFirst();
   }
 
   /** Passes a cursor at each record from {@code fromOffset} on to {@code visitor}, until it returns false. */

@@ -7,7 +7,6 @@ import io.tidemark.core.log.RaftSnapshot;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.FormatVersion;
-import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.model.ArchiveRange;
 import io.tidemark.protocol.model.ArchiveRef;
@@ -21,23 +20,28 @@ import java.util.stream.Stream;
 /**
  * A prepared restore. Creating a log with these settings and this first offset completes it, and copies no record.
  *
+ * @param nextOffset that of the first new record; the offsets from {@code endOffset} up to it are lost
  * @param lostSnapshots the stored snapshots that are missing or damaged, which the restored log omits
  * @param evictedConsumers the consumers that needed records which a later cut has deleted from the archive
  * @param missingEndOffset the end of such records that the floor may not pass yet, or 0
  * @param lostDecisionCount the number of the oldest decisions that it omits, up to a missing or damaged page
- * @param formatVersion that of the restored state, which halts a node that does not know it
  */
-public record ArchiveRestore(Map<String, String> settings, long firstOffset, long endOffset,
-    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers, long missingEndOffset, long lostDecisionCount,
-    int formatVersion) {
+public record ArchiveRestore(Map<String, String> settings, long firstOffset, long endOffset, long nextOffset,
+    List<SnapshotInfo> lostSnapshots, List<String> evictedConsumers, long missingEndOffset, long lostDecisionCount) {
   /**
    * Where a restore ends: at the last entry that ends at or before {@code toOffset}.
    *
    * @param evictsProtected whether protected consumers are evicted if a cut after that entry has deleted their records;
    *        otherwise the restore is refused
+   * @param usedEndOffset the end of the deleted logs of that name in the receiving cluster, or 0
    */
-  public record Target(long toOffset, boolean evictsProtected) {
+  public record Target(long toOffset, boolean evictsProtected, long usedEndOffset) {
     public static final Target END = new Target(Long.MAX_VALUE, false);
+
+    /** Knows of no deleted log. */
+    public Target(long toOffset, boolean evictsProtected) {
+      this(toOffset, evictsProtected, 0);
+    }
   }
 
   /**
@@ -58,7 +62,7 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
               () -> new IllegalArgumentException("instance " + source.instance() + " was retired")), target, request,
               changes, attemptId, timeMillis);
       if (ArchiveReader.awaitResult(ArchiveException.recoverMissing(store.readObject(temporaryKey, 0, 1))).isEmpty()) {
-        removeOrigin(reader, restore.settings);
+        restore.cancelRestore(reader, source.logName(), attemptId);
         throw new ArchiveException(ArchiveException.Kind.UNAVAILABLE, store.getUri(), temporaryKey, "the restore took "
             + "over " + Units.formatDuration(Pins.TEMPORARY_PIN_TIMEOUT)
             + ", or this host's clock is behind; repeat it");
@@ -69,12 +73,18 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
     }
   }
 
-  /** Throws {@link IllegalArgumentException} unless a cluster of {@code clusterFormat} can run the restored log. */
-  public void requireFormat(String logName, int clusterFormat) {
-    if (formatVersion > Math.max(clusterFormat, FormatVersion.V3)) {
-      throw new IllegalArgumentException("the archive of log " + Names.quote(logName) + " has format version "
-          + formatVersion + ", which this cluster does not use yet; upgrade all its nodes first");
+  /** Throws {@link IllegalArgumentException} unless a cluster of {@code clusterFormat} can run a restored log. */
+  public static void requireFormat(int clusterFormat) {
+    if (clusterFormat < FormatVersion.V5) {
+      throw new IllegalArgumentException("a restore needs format version " + FormatVersion.V5
+          + ", but this cluster uses " + clusterFormat + "; upgrade all its nodes first");
     }
+  }
+
+  /** Deletes the pin and the claim of this restore of {@code logName}. No log may have been created from it. Blocks. */
+  public void cancelRestore(ArchiveReader reader, String logName, long attemptId) {
+    removeOrigin(reader, settings);
+    new StartClaims(reader, logName, attemptId).removeClaim(nextOffset);
   }
 
   /** Deletes the object that {@code settings} name as their origin. No log may have been created with them. Blocks. */
@@ -142,6 +152,9 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
       restore.dropRoots(retention);
     }
     boolean holdsFloor = retention.getFloor().offset() < floorOffset;
+    long nextOffset = new StartClaims(reader, source.logName(), attemptId).claimStart(manifest, tail.getEndOffset(),
+        target.usedEndOffset(), timeMillis);
+    restore.setNextOffset(retention, nextOffset);
     String key = Pins.formatKey(source, roots, attemptId);
     long firstOffset = manifest.descriptor().firstOffset();
     ArchiveReader.awaitResult(
@@ -149,10 +162,9 @@ public record ArchiveRestore(Map<String, String> settings, long firstOffset, lon
             .putPoint(store, key));
     Map<String, String> settings = retention.getSettings().toMap();
     settings.putAll(Map.of("archive-uri", store.getUri(), "archive-origin", key));
-    return new ArchiveRestore(settings, firstOffset, tail.getEndOffset(), lostSnapshots,
+    return new ArchiveRestore(settings, firstOffset, tail.getEndOffset(), nextOffset, lostSnapshots,
         retention.listEvictedConsumerNames().stream().filter(name -> !alreadyEvicted.contains(name)).toList(),
-        holdsFloor ? floorOffset : 0, lostDecisionCount,
-        Math.max(retention.getFormatVersion(), holdsFloor ? FormatVersion.V4 : 0));
+        holdsFloor ? floorOffset : 0, lostDecisionCount);
   }
 
   /** Replaces a subtree that extends beyond {@code tail} by its children, so that the pin protects no later object. */

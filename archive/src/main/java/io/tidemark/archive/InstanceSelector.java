@@ -53,12 +53,10 @@ public final class InstanceSelector {
         .toList();
   }
 
-  /** Returns the intact instances of all partitions of {@code logName} that were deleted, whether selected or not. */
-  public List<Manifest> listDeleted(String logName) {
-    return listFirstNames(logName).flatMap(name -> listAllManifests(name).stream()).filter(Manifest::deleted)
-        .flatMap(first -> Stream.concat(Stream.of(first), IntStream.range(1, first.descriptor().partitionCount())
-            .boxed().flatMap(index -> listAllManifests(Partitions.formatName(logName, index)).stream())))
-        .filter(Manifest::deleted).toList();
+  /** Returns whether the archive has the deletion of the log, or of its first partition, with {@code logId}. */
+  public boolean isDeleted(String logName, long logId) {
+    return listFirstNames(logName).flatMap(name -> listAllManifests(name).stream())
+        .anyMatch(manifest -> manifest.deleted() && manifest.descriptor().logId() == logId);
   }
 
   /** Returns the instances that a selector names, and whose newest manifest is damaged. */
@@ -202,7 +200,7 @@ public final class InstanceSelector {
         "the archive lacks partition " + name + " of " + owner);
   }
 
-  private boolean isSelected(Manifest manifest) {
+  boolean isSelected(Manifest manifest) {
     return selectors.isEmpty() || isNamed(manifest) || selectors.contains(manifest.keys().getClusterId())
         || selectors.stream()
             .anyMatch(selector -> selector.contains(SITE_SEPARATOR) && selector.equals(getSiteName(manifest)));
@@ -274,7 +272,7 @@ public final class InstanceSelector {
             + all.stream().map(this::describeInstance).collect(Collectors.joining(", ")));
   }
 
-  private String describeInstance(Manifest manifest) {
+  String describeInstance(Manifest manifest) {
     return manifest.keys().instance() + " (site " + getSiteName(manifest) + ", "
         + reader.findPinKey(manifest).flatMap(RestorePoint::parseSource)
             .map(source -> "copied from " + source.instance() + ", ").orElse("")
@@ -303,7 +301,7 @@ public final class InstanceSelector {
   }
 
   /** Omits the damaged ones. */
-  private List<Manifest> listAllManifests(String logName) {
+  List<Manifest> listAllManifests(String logName) {
     return manifestsByLogName.computeIfAbsent(logName,
         name -> reader.listRequiredManifests(name, damagesByInstance::put));
   }

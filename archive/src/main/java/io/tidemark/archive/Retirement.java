@@ -3,17 +3,10 @@ package io.tidemark.archive;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.core.log.LogDescriptor;
-import io.tidemark.protocol.Names;
 import io.tidemark.protocol.codec.Codec;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -106,85 +99,6 @@ public record Retirement(Optional<String> pointKey, Optional<LogDescriptor> desc
   /** Completes empty if the instance is not retired, or if its retirement is damaged. */
   private static CompletableFuture<Optional<Retirement>> readIntact(ObjectStore store, ArchiveKeys keys) {
     return ArchiveException.recoverDamage(SealedObjects.readValue(store, keys.getRetirementKey(), CODEC));
-  }
-
-  /** Returns whether a log that was restored from {@code source} has stored a manifest. Blocks. */
-  public static boolean hasSuccessor(ArchiveReader reader, ArchiveKeys source) {
-    return reader.listManifests(source.logName(), (_, _) -> {}).stream()
-        .flatMap(other -> reader.findRestorePoint(other).stream())
-        .anyMatch(point -> point.source().equals(source));
-  }
-
-  /** Returns whether a log that is not deleted began with all records of {@code source}. Blocks. */
-  public static boolean hasCompleteSuccessor(ArchiveReader reader, Manifest source) {
-    return listExistingLogs(reader, source).stream()
-        .anyMatch(other -> reader.isRestoredFromEnd(other, source) || reader.isForkedFromEnd(other, source));
-  }
-
-  /**
-   * Throws {@link IllegalArgumentException} if the complete successor of one of {@code sources} may be only a drill's:
-   * each cluster that has restored some of them must have restored all. A cluster that lacks the last records of one is
-   * known to be a drill, and does not count. A source that its own cluster has continued needs no other. Blocks.
-   */
-  public static void requireCommonSuccessor(ArchiveReader reader, List<Manifest> sources) {
-    Map<ArchiveKeys, Set<String>> successorsBySource = new LinkedHashMap<>();
-    Set<String> candidates = new TreeSet<>();
-    Set<String> drills = new HashSet<>();
-    for (Manifest source : sources) {
-      List<Manifest> others = listExistingLogs(reader, source);
-      Map<String, Boolean> successors = new TreeMap<>();
-      others.stream()
-          .filter(other -> reader.findRestorePoint(other).filter(point -> point.source().equals(source.keys()))
-              .isPresent())
-          .forEach(other -> successors.merge(describeCluster(other), reader.isRestoredFromEnd(other, source),
-              Boolean::logicalOr));
-      successors.entrySet().stream().filter(entry -> !entry.getValue()).map(Map.Entry::getKey).forEach(drills::add);
-      if (others.stream().noneMatch(other -> isContinuedByOwnCluster(reader, source, other))) {
-        successorsBySource.put(source.keys(), successors.keySet());
-        candidates.addAll(successors.keySet());
-      }
-    }
-    candidates.removeAll(drills);
-    String remedy = ", so nothing was retired; restore the remaining logs, retire the drills first, or pass --instance "
-        + "with each instance to retire";
-    if (!successorsBySource.isEmpty() && candidates.isEmpty()) {
-      throw new IllegalArgumentException("no one cluster has restored all of these logs up to their ends" + remedy);
-    }
-    candidates.forEach(cluster -> successorsBySource.forEach((source, successors) -> {
-      if (!successors.contains(cluster)) {
-        throw new IllegalArgumentException("cluster " + cluster + " has restored other logs, but instance "
-            + source.instance() + " of log " + Names.quote(source.logName()) + " was restored only by "
-            + String.join(", ", successors) + ", which may be a drill" + remedy);
-      }
-    }));
-  }
-
-  /** Identifies the cluster that wrote {@code manifest}. Clusters that share an id differ in their UUIDs. */
-  private static String describeCluster(Manifest manifest) {
-    String uuid = manifest.access().clusterUuid();
-    return Names.quote(manifest.keys().getClusterId()) + (uuid.isEmpty() ? "" : " (UUID " + uuid + ")");
-  }
-
-  /**
-   * Returns whether the cluster of {@code source} began {@code other} with all of its records. A rehearsed disk backup
-   * has the UUID of its original, so a fork needs a common host, as does a source whose manifest has no UUID.
-   */
-  private static boolean isContinuedByOwnCluster(ArchiveReader reader, Manifest source, Manifest other) {
-    if (!other.keys().getClusterId().equals(source.keys().getClusterId())) {
-      return false;
-    }
-    boolean hasCommonHost = other.writer().stream().flatMap(writer -> writer.hostIdsByNodeId().values().stream())
-        .anyMatch(source::isOfHost);
-    String uuid = source.access().clusterUuid();
-    boolean isSameCluster = uuid.isEmpty() ? hasCommonHost : uuid.equals(other.access().clusterUuid());
-    return isSameCluster
-        && (reader.isRestoredFromEnd(other, source) || hasCommonHost && reader.isForkedFromEnd(other, source));
-  }
-
-  /** Returns the intact instances of the log name of {@code source} that are not deleted. */
-  private static List<Manifest> listExistingLogs(ArchiveReader reader, Manifest source) {
-    return reader.listManifests(source.keys().logName(), (_, _) -> {}).stream().filter(other -> !other.deleted())
-        .toList();
   }
 
   /**

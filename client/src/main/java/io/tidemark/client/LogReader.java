@@ -6,6 +6,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.record.RecordCursor;
 import io.tidemark.protocol.record.RecordMatcher;
 import java.time.Duration;
@@ -162,7 +163,12 @@ public final class LogReader implements AutoCloseable {
   }
 
   boolean isAboveRestore(long offset) {
-    return offset > subscription.findVersion().flatMap(LogVersion::restoredEndOffset).orElse(Long.MAX_VALUE);
+    return subscription.findVersion().flatMap(version -> version.findRestoreBelow(offset)).isPresent();
+  }
+
+  /** Returns the lost ranges that the log had when the reader opened. The reader crosses them as empty batches. */
+  public LostRanges getLostRanges() {
+    return subscription.findVersion().map(LogVersion::lostRanges).orElse(LostRanges.NONE);
   }
 
   /** Returns the highest end of the log that a replica has reported to this reader. */

@@ -1,9 +1,11 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -43,6 +45,12 @@ public record LogStatus(long logId, String name, boolean confirmed, int leaderId
   /** Returns the offset from which the replicas store the records. Lower ones are read from the archive. */
   public long getLocalFloorOffset() {
     return streamNewestReports().mapToLong(ReplicaStatus::localFloorOffset).reduce(floorOffset, Math::max);
+  }
+
+  /** Returns the offsets that restores have given up. */
+  public LostRanges getLostRanges() {
+    return streamNewestReports().max(Comparator.comparingLong(ReplicaStatus::visibleOffset))
+        .map(ReplicaStatus::lostRanges).orElse(LostRanges.NONE);
   }
 
   /** Returns the node's role in that membership; empty if no replica has answered. */

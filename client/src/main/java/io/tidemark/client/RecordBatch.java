@@ -1,5 +1,6 @@
 package io.tidemark.client;
 
+import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.protocol.record.RecordCursor;
 import java.lang.ref.Cleaner;
 import java.util.Iterator;
@@ -35,17 +36,19 @@ public final class RecordBatch implements Iterable<LogRecord> {
     this.chunks = chunks;
     nextOffset = chunks.isEmpty() ? previousOffset : chunks.get(chunks.size() - 1).toOffset();
     int totalBytes = 0;
-    long recordCount = 0;
+    long offsetCount = 0;
+    long gapOffsetCount = 0;
     for (Chunk chunk : chunks) {
       totalBytes += chunk.batches().readableBytes();
-      recordCount += chunk.toOffset() - chunk.fromOffset();
+      offsetCount += chunk.toOffset() - chunk.fromOffset();
+      gapOffsetCount += RecordBatches.countGapOffsets(chunk.batches(), chunk.fromOffset(), chunk.toOffset());
     }
-    firstOffset = nextOffset - recordCount;
+    firstOffset = nextOffset - offsetCount;
     sizeBytes = totalBytes;
-    size = selector == null ? (int) recordCount : countRecords();
+    size = selector == null ? (int) (offsetCount - gapOffsetCount) : countRecords();
   }
 
-  /** Returns the start of the range: without a filter, the offset of the first record. */
+  /** Returns the start of the range: without a filter or a lost range, the offset of the first record. */
   public long firstOffset() {
     return firstOffset;
   }
@@ -60,7 +63,7 @@ public final class RecordBatch implements Iterable<LogRecord> {
     return size;
   }
 
-  /** Returns whether there are no records. With a filter, {@link #nextOffset} may have advanced nevertheless. */
+  /** Returns whether there are no records. A filter or a lost range may have advanced {@link #nextOffset}. */
   public boolean isEmpty() {
     return size == 0;
   }

@@ -20,9 +20,9 @@ import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.Decision;
-import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.protocol.model.RetentionExplanation;
@@ -107,9 +107,14 @@ public final class TidemarkAdmin {
     return createPartitionedLog(logName, partitionCount, settings, Optional.empty());
   }
 
-  /** Has the next log of that name start at or above {@code endOffset}, as if one had been deleted at that offset. */
-  public void reserveOffsets(String logName, long endOffset) {
-    client.await(client.async.callAnyNode(new NodeRequest.ReserveOffsets(logName, endOffset), client.timeout));
+  /**
+   * Has the next log of that name start at or above {@code endOffset}, as if one had been deleted at that offset.
+   * Returns the offset at which it would start now.
+   */
+  public long reserveOffsets(String logName, long endOffset) {
+    Response response =
+        client.await(client.async.callAnyNode(new NodeRequest.ReserveOffsets(logName, endOffset), client.timeout));
+    return response instanceof Response.Offsets offsets ? offsets.endOffset() : endOffset;
   }
 
   /** Returns the number of partitions, or 0 if {@code logName} is that of an unpartitioned log or of one partition. */
@@ -183,6 +188,11 @@ public final class TidemarkAdmin {
     LogVersion version = client.queryVersion(location);
     return new PositionToken(location.logId(), version.endLeaderEpochId(), consumerEpoch,
         Optional.of(version.settingsEpoch()));
+  }
+
+  /** Returns the offsets that restores of the log have given up. */
+  public LostRanges getLostRanges(String logName) {
+    return client.queryVersion(client.resolveLog(logName)).lostRanges();
   }
 
   /** Returns a log's settings and byte budget. */
@@ -339,18 +349,6 @@ public final class TidemarkAdmin {
     return client.commitCommand(logName, command, ConsumerResponse.ConsumerResult.class).consumer();
   }
 
-  /**
-   * Lets Kafka clients start above the offset to which the log was restored. Call it once the Kafka readers that ran
-   * before the restore have stopped. Returns whether the log was suspended.
-   */
-  public boolean resumeKafkaReads(String logName) {
-    Optional<KafkaReadSuspension> suspension =
-        client.queryLog(logName, new Query.FindStart(""), ConsumerResponse.StartPoint.class).kafkaReadSuspension();
-    suspension.ifPresent(
-        found -> client.commitCommand(logName, new PolicyCommand.ResumeKafkaReads(found.id()), Response.Done.class));
-    return suspension.isPresent();
-  }
-
   /** Returns what {@link #evictConsumer} would do now, and changes nothing. */
   public Response.Eviction previewEviction(String logName, String consumerName) {
     return client.queryLog(logName, new Query.PreviewEviction(Arguments.requireConsumerName(consumerName)),
@@ -402,6 +400,12 @@ public final class TidemarkAdmin {
         nextId -> client.queryLog(location, new Query.ListDecisions(nextId), RetentionResponse.DecisionList.class)
             .decisions(),
         action);
+  }
+
+  /** Returns the decision with this id, unless it has expired. */
+  public Optional<Decision> findDecisionById(String logName, long decisionId) {
+    return client.queryLog(logName, new Query.ListDecisions(decisionId), RetentionResponse.DecisionList.class)
+        .decisions().stream().filter(decision -> decision.decisionId() == decisionId).findFirst();
   }
 
   static void readDecisionPages(long fromId, LongFunction<List<Decision>> readPage, Consumer<Decision> action) {

@@ -2,6 +2,8 @@ package io.tidemark.client;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.LostPosition;
+import java.util.Optional;
 
 /** A failed operation. {@link #getCode()} says why, and the message names the values involved and the next step. */
 public class TidemarkException extends RuntimeException {
@@ -30,6 +32,11 @@ public class TidemarkException extends RuntimeException {
   /** Returns why the operation failed. */
   public ErrorCode getCode() {
     return failure.code();
+  }
+
+  /** Returns the lost range and what replaces it, if the code is HISTORY_DIVERGED for an offset inside one. */
+  public Optional<LostPosition> findLostPosition() {
+    return failure.lostPosition();
   }
 
   /** Returns the failure in its wire form. */

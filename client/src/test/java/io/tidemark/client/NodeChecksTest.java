@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Address;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.MembershipStatus;
 import io.tidemark.protocol.model.NodeInfo;
@@ -60,7 +61,7 @@ class NodeChecksTest {
   private static LogStatus.Replica createReplica(int nodeId, long index, Integer... silentFollowerIds) {
     var status = new ReplicaStatus(nodeId, 1, ReplicaStatus.State.ACTIVE, 1, 1, 5, 5, 5, 0, 0, 0, "",
         MembershipStatus.of(Membership.createInitial(List.of(1, 2, 3))), Optional.empty(), index, index,
-        List.of(silentFollowerIds), Optional.empty(), 0);
+        List.of(silentFollowerIds), Optional.empty(), 0, LostRanges.NONE);
     return new LogStatus.Replica(new NodeInfo(nodeId, "rack", new Address("localhost", 7400)), Optional.of(status), "");
   }
 

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 final class StaticRoutes {
   private static final List<String> CONSOLE_FILES = List.of("console.css", "icon.svg", "main.js", "api.js", "dom.js",
       "format.js", "logs-page.js", "log-page.js", "log-bar.js", "log-panels.js", "consumer-table.js", "nodes.js",
-      "sign-in.js", "links.js", "log-table.js", "chart.js", "history-card.js", "records-page.js");
+      "sign-in.js", "links.js", "log-table.js", "chart.js", "history-card.js", "records-page.js", "offsets.js");
   private static final Map<String, String> CONTENT_TYPES = Map.of("html", "text/html; charset=utf-8", "css",
       "text/css; charset=utf-8", "js", "text/javascript; charset=utf-8", "svg", "image/svg+xml", "json",
       MediaTypes.JSON);

@@ -7,7 +7,6 @@ import io.tidemark.cli.command.Converters;
 import io.tidemark.cli.command.LogCommand;
 import io.tidemark.cli.command.Output;
 import io.tidemark.cli.command.PositionOptions;
-import io.tidemark.cli.command.RepeatedPerPartition;
 import io.tidemark.cli.command.Table;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.protocol.Units;
@@ -30,7 +29,6 @@ import picocli.CommandLine.Option;
     subcommands = {LogCommands.Create.class, LogCommands.ListLogs.class, LogStatusCommand.class,
         LogCommands.ShowSettings.class, LogCommands.Update.class, LogCommands.Delete.class,
         RestoreCommands.RestoreLog.class,
-        LogCommands.ResumeKafka.class,
         LogCommands.TransferLeadership.class, LogCommands.TrustDisks.class, ReplicaCommands.Move.class,
         ReplicaCommands.AddReadReplica.class, ReplicaCommands.RemoveReadReplica.class})
 public final class LogCommands {
@@ -136,17 +134,6 @@ public final class LogCommands {
       client.getAdmin().transferLeadership(logName, nodeId);
       getOutput().printResult(Results.convertStartedTransfer(logName),
           "Started the transfer; 'tidemark log status " + logName + "' shows the result.");
-    }
-  }
-
-  @Command(name = "resume-kafka", description = "Let Kafka clients start above the offset to which a log was restored. "
-      + "Stop the Kafka readers that ran before the restore first.")
-  static final class ResumeKafka extends LogCommand implements RepeatedPerPartition {
-    @Override
-    protected void run(TidemarkClient client) {
-      boolean wasSuspended = client.getAdmin().resumeKafkaReads(logName);
-      getOutput().printResult(Results.convertKafkaResumption(logName, wasSuspended),
-          "Log " + logName + (wasSuspended ? " now serves" : " already served") + " Kafka clients at all offsets.");
     }
   }
 

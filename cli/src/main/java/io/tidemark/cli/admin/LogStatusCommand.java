@@ -35,6 +35,8 @@ final class LogStatusCommand extends LogCommand implements RepeatedPerPartition 
         .addRow("floor offset", status.floorOffset());
     status.findArchivedOffset().ifPresent(
         offset -> summary.addRow("local floor offset", status.getLocalFloorOffset()).addRow("archived offset", offset));
+    status.getLostRanges().ranges().forEach(range -> summary.addRow("lost offsets",
+        "[" + range.fromOffset() + ", " + range.toOffset() + "), by decision " + range.decisionId()));
     status.findMembership().filter(membership -> membership.membership().isChanging())
         .ifPresent(membership -> summary.addRow("moving to", describeChange(membership)));
     getOutput().printResult(Results.convertLogStatus(status),

@@ -1,5 +1,6 @@
 package io.tidemark.cli.admin;
 
+import io.tidemark.api.JsonObject;
 import io.tidemark.api.Results;
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveReader;
@@ -7,6 +8,7 @@ import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
+import io.tidemark.archive.SiteCatalog;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.ClientCommand;
@@ -18,9 +20,9 @@ import io.tidemark.client.ClientOptions;
 import io.tidemark.client.TidemarkClient;
 import io.tidemark.client.TidemarkException;
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.log.OffsetSchedule;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.protocol.ErrorCode;
-import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.Response;
@@ -29,11 +31,13 @@ import io.tidemark.protocol.model.LogSettings;
 import io.tidemark.server.catalog.Catalog;
 import java.security.SecureRandom;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,6 +59,10 @@ public final class RestoreCommands {
         ? REFUSAL_CODES.contains(failure.getCode())
         : error instanceof IllegalArgumentException || error instanceof ArchiveException
             || error instanceof ParameterException;
+  }
+
+  private static long getHighestEndOffset(List<Manifest> manifests) {
+    return manifests.stream().mapToLong(manifest -> manifest.getRange().endOffset()).max().orElse(0);
   }
 
   /** Prepares each restore in the archive, and completes it by creating the log. */
@@ -114,10 +122,13 @@ public final class RestoreCommands {
       long attemptId = RANDOM.nextLong();
       boolean isRequested = false;
       try {
-        manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), target,
+        ArchiveRestore.requireFormat(client.getAdmin().describeCluster().formatVersion());
+        // A later log of this name may have had no archive. The catalog keeps one end for all partitions.
+        long nameEndOffset = client.getAdmin().reserveOffsets(logName, 0);
+        var knownTarget = new ArchiveRestore.Target(target.toOffset(), target.evictsProtected(),
+            nameEndOffset > getHighestEndOffset(manifests) ? nameEndOffset : 0);
+        manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), knownTarget,
             request, settings, attemptId, System.currentTimeMillis())));
-        int clusterFormat = client.getAdmin().describeCluster().formatVersion();
-        restores.forEach(restore -> restore.requireFormat(logName, clusterFormat));
         (descriptor.partitionCount() == 0
             ? restores.getFirst().settings()
             : ArchiveRestore.combinePartitions(reader, logName, restores, attemptId)).forEach(settings::putIfAbsent);
@@ -129,7 +140,9 @@ public final class RestoreCommands {
                 Optional.of(descriptor.firstOffset()));
       } catch (RuntimeException e) {
         if (!isRequested || isRefusal(e)) {
-          restores.forEach(restore -> ArchiveRestore.removeOrigin(reader, restore.settings()));
+          for (int index = 0; index < restores.size(); index++) {
+            restores.get(index).cancelRestore(reader, manifests.get(index).keys().logName(), attemptId);
+          }
           if (isRequested) {
             ArchiveRestore.removeOrigin(reader, settings);
           }
@@ -141,13 +154,17 @@ public final class RestoreCommands {
     private void printRestore(ArchiveKeys source, ArchiveRestore restore) {
       getOutput().printResult(
           Results.createLogResult(source.logName()).put("restored", true).put("instance", source.instance())
-              .put("end_offset", restore.endOffset()).put("lost_snapshots", restore.lostSnapshots())
+              .put("end_offset", restore.endOffset()).put("next_offset", restore.nextOffset())
+              .put("lost_snapshots", restore.lostSnapshots())
               .put("evicted_consumers", restore.evictedConsumers())
               .put("missing_end_offset", restore.missingEndOffset())
               .put("lost_decision_count", restore.lostDecisionCount()),
-          "Restored log " + source.logName() + " up to offset " + restore.endOffset() + "." + restore.lostSnapshots()
-              .stream().map(lost -> "\nThe archive has no intact copy of " + Formats.describeSnapshot(lost) + ".")
-              .collect(Collectors.joining())
+          "Restored log " + source.logName() + " up to offset " + restore.endOffset() + "."
+              + (restore.nextOffset() == restore.endOffset() ? ""
+                  : " Any later records are lost, and new ones start at offset " + restore.nextOffset() + ".")
+              + restore.lostSnapshots().stream()
+                  .map(lost -> "\nThe archive has no intact copy of " + Formats.describeSnapshot(lost) + ".")
+                  .collect(Collectors.joining())
               + (restore.lostDecisionCount() == 0 ? ""
                   : "\nOmitted the oldest " + restore.lostDecisionCount()
                       + " decisions, up to a missing or damaged page.")
@@ -204,11 +221,18 @@ public final class RestoreCommands {
   @Command(name = "restore", description = "Restore every log of an archive that the selected, running cluster lacks, "
       + "except deleted ones.")
   public static final class RestoreCluster extends RestoreCommand {
+    private static final int MAX_LISTED_LOG_COUNT = 20;
+
+    @Option(names = "--allow-missing", description = "Continue although the lost cluster had logs that this archive "
+        + "lacks. A new log of such a name starts above the offsets that the lost one can have used.")
+    private boolean allowsMissing;
+
     @Override
     protected void run(TidemarkClient client) {
       archive.useArchive(reader -> {
         var damagedLogs = new DamagedLogs(getOutput());
         List<List<Manifest>> logs = selectLogs(client, reader, damagedLogs);
+        checkMissingLogs(client, listMissingLogs(client, reader, logs, damagedLogs));
         // A repetition skips the logs that exist, so their grants and tokens come first.
         var access = new AccessRestorer(client, reader, getOutput(), confirmsRights);
         ArchivedAccess unconfirmed = access.restoreSiteAccess(logs.stream().map(List::getFirst).toList());
@@ -219,6 +243,51 @@ public final class RestoreCommands {
         }
         damagedLogs.requireNone();
       });
+    }
+
+    /** Returns the logs of the lost clusters that are neither restored, present, damaged nor known to be deleted. */
+    private List<SiteCatalog.Log> listMissingLogs(TidemarkClient client, ArchiveReader reader,
+        List<List<Manifest>> logs, DamagedLogs damagedLogs) {
+      Set<String> handledNames = new HashSet<>(listExistingNames(client));
+      logs.forEach(partitions -> handledNames.add(Partitions.getLogName(partitions.getFirst().keys().logName())));
+      damagedLogs.getLogNames().forEach(name -> handledNames.add(Partitions.getLogName(name)));
+      var selector = new InstanceSelector(reader, List.of());
+      List<SiteCatalog.Log> missing = new ArrayList<>();
+      logs.stream().flatMap(List::stream)
+          .collect(Collectors.groupingBy(manifest -> manifest.keys().getClusterId(), TreeMap::new, Collectors.toList()))
+          .forEach((clusterId, manifests) -> {
+            List<SiteCatalog> catalogs = SiteCatalog.readLatest(reader, clusterId, manifests);
+            if (catalogs.isEmpty()) {
+              getOutput().printNotice("The archive has no list of the logs of cluster " + clusterId
+                  + ", as before release 0.5.0. Check yourself that none is missing.");
+            }
+            catalogs.stream().flatMap(catalog -> catalog.logs().stream())
+                .filter(log -> !handledNames.contains(log.name()) && !selector.isDeleted(log.name(), log.logId())
+                    && handledNames.add(log.name()))
+                .forEach(missing::add);
+          });
+      return missing;
+    }
+
+    private void checkMissingLogs(TidemarkClient client, List<SiteCatalog.Log> missing) {
+      List<String> names = missing.stream().map(SiteCatalog.Log::name).sorted().toList();
+      if (!names.isEmpty() && !allowsMissing) {
+        throw new CommandFailure(ErrorCode.INVALID_ARGUMENT.name(), "the lost cluster had " + names.size()
+            + " log(s) without a current archive here, or that --instance does not select: "
+            + String.join(", ", names.stream().limit(MAX_LISTED_LOG_COUNT).toList())
+            + (names.size() > MAX_LISTED_LOG_COUNT ? " and others, which --json lists" : "")
+            + ". Nothing was restored; restore them from their own archives first, or pass --allow-missing",
+            new JsonObject().put("missing_logs", names));
+      }
+      for (SiteCatalog.Log log : missing) {
+        long nextOffset = client.getAdmin().reserveOffsets(log.name(),
+            OffsetSchedule.chooseStartOffset(log.firstOffset(), log.firstOffset(), System.currentTimeMillis()));
+        getOutput().printResult(
+            Results.createLogResult(log.name()).put("restored", false).put("missing", true).put("next_offset",
+                nextOffset),
+            "Log " + log.name() + " is missing, and other logs may hold the effects of its records. If it is created "
+                + "again, it starts at offset " + nextOffset + ".");
+      }
     }
 
     /** Returns the manifests of each log's partitions. It prints the logs that it omits, and reserves their offsets. */
@@ -260,25 +329,10 @@ public final class RestoreCommands {
               computeEndOffset(candidates.stream().flatMap(selector::streamPartitions).toList()));
           printClosedLog(name, candidates.stream().allMatch(Manifest::deleted));
         } else {
-          List<Manifest> partitions = selector.selectPartitions(name);
-          reserveDeletedOffsets(client, name, selector.listDeleted(name), partitions);
-          logs.add(partitions);
+          logs.add(selector.selectPartitions(name));
         }
       }));
       return logs;
-    }
-
-    /** After {@code log restore --to}, a log can end below a deleted one, whose offsets its name must not reuse. */
-    private static void reserveDeletedOffsets(TidemarkClient client, String name, List<Manifest> deleted,
-        List<Manifest> partitions) {
-      if (getHighestEndOffset(deleted) > getHighestEndOffset(partitions)
-          && client.getAdmin().describeCluster().formatVersion() >= FormatVersion.V4) {
-        client.getAdmin().reserveOffsets(name, getHighestEndOffset(deleted));
-      }
-    }
-
-    private static long getHighestEndOffset(List<Manifest> manifests) {
-      return manifests.stream().mapToLong(manifest -> manifest.getRange().endOffset()).max().orElse(0);
     }
 
     /** The end of a log that went on without its archive is unknown, like that of one whose replicas are all lost. */
@@ -292,8 +346,7 @@ public final class RestoreCommands {
           Results.createLogResult(name).put("restored", false).put(isDeleted ? "deleted" : "archive_removed", true),
           "Skipped log " + name + (isDeleted
               ? ", which was deleted; 'log restore' brings it back."
-              : ", whose archive-uri was removed or changed; 'log restore' restores the records before that, and "
-                  + "reuses the offsets of later ones."));
+              : ", whose archive-uri was removed or changed; 'log restore' restores the records before that."));
     }
   }
 }

@@ -34,6 +34,10 @@ public final class DamagedLogs {
     }
   }
 
+  public Set<String> getLogNames() {
+    return Set.copyOf(logNames);
+  }
+
   public boolean isEmpty() {
     return logNames.isEmpty();
   }

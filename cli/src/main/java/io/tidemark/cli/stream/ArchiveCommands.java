@@ -9,6 +9,7 @@ import io.tidemark.archive.ArchiveVerifier;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
+import io.tidemark.archive.Succession;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.cli.command.ArchiveOptions;
 import io.tidemark.cli.command.BaseCommand;
@@ -23,6 +24,7 @@ import io.tidemark.protocol.Names;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.record.RecordMatcher;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -152,6 +154,10 @@ public final class ArchiveCommands {
       var printer = new RecordPrinter(getOutput(), base64, valuesOnly);
       var matcher = new RecordMatcher(filter.getFilter());
       requireArchivedOffset(manifest);
+      reader.findLostRange(manifest, nextOffset).ifPresent(range -> {
+        throw new CommandFailure(ErrorCode.HISTORY_DIVERGED.name(), "offset " + nextOffset + " follows records that a "
+            + "restore has lost: offsets [" + range.firstOffset() + ", " + range.getEndOffset() + ")");
+      });
       reader.visitRecords(manifest, nextOffset, cursor -> {
         if (remainingCount > 0 && matcher.test(cursor)) {
           printer.printRecord(new LogRecord(cursor.getOffset(), cursor.getTimestamp(), cursor.copyKey(),
@@ -180,8 +186,12 @@ public final class ArchiveCommands {
     @Parameters(paramLabel = "CLUSTER_ID", description = "The lost cluster's id, with which its instances begin.")
     private String clusterId = "";
 
-    @Option(names = "--force", description = "Also retire an instance that no existing log was restored from up to "
-        + "its end, and with --instance one without any, such as a drill. Its other records can never be read again.")
+    @Option(names = "--successor", paramLabel = "NAME", description = "The cluster that has replaced it: a cluster id, "
+        + "a site or an instance, as for --instance. Repeatable. Required, except for --instance with --force.")
+    private List<String> successorNames = new ArrayList<>();
+
+    @Option(names = "--force", description = "Also retire an instance whose last records the successor lacks, and "
+        + "with --instance one without any successor, such as a drill. Its other records can never be read again.")
     private boolean force;
 
     @Mixin
@@ -189,15 +199,22 @@ public final class ArchiveCommands {
 
     @Override
     protected void run() {
+      boolean needsSuccessor = !(archive.hasSelectors() && force);
+      if (needsSuccessor && successorNames.isEmpty()) {
+        throw createUsageError("Missing required option: '--successor=NAME'. Name the cluster that has replaced "
+            + Names.quote(clusterId) + ", since the archive cannot tell it from a drill. To retire a drill, pass "
+            + "--instance and --force");
+      }
       archive.useArchive(reader -> {
         boolean hasRetiredDamaged = force && retireDamagedInstances(reader);
         InstanceSelector selector = archive.createSelector(reader);
         // A damaged manifest of another cluster must not prevent the retirement.
         InstanceSelector listing = archive.hasSelectors() ? selector : new InstanceSelector(reader, List.of(clusterId));
+        var succession = new Succession(reader, successorNames);
         List<Manifest> sources = reader.listLogNames().stream().flatMap(name -> listing.listManifests(name).stream())
             .filter(source -> source.keys().isOfCluster(clusterId)
-                && (archive.hasSelectors() && force || selector.isNamed(source)
-                    || Retirement.hasSuccessor(reader, source.keys())))
+                && (!needsSuccessor || selector.isNamed(source)
+                    || (force ? succession.isAncestor(source) : succession.isRestored(source))))
             .toList();
         if (sources.isEmpty() && !hasRetiredDamaged) {
           throw new CommandFailure(ErrorCode.UNKNOWN_LOG.name(), "the archive has no instance of cluster "
@@ -205,9 +222,11 @@ public final class ArchiveCommands {
         }
         selector.requireOneSite(sources);
         if (!force) {
-          sources.forEach(source -> requireCompleteSuccessor(reader, source));
-          Retirement.requireCommonSuccessor(reader,
-              sources.stream().filter(source -> !selector.isNamed(source)).toList());
+          try {
+            succession.requireComplete(sources);
+          } catch (IllegalArgumentException e) {
+            throw new CommandFailure(ErrorCode.INVALID_ARGUMENT.name(), String.valueOf(e.getMessage()));
+          }
         }
         for (Manifest source : sources) {
           Retirement.retireInstance(reader, source);
@@ -236,15 +255,6 @@ public final class ArchiveCommands {
                 + "pin that it has on another instance stays.");
       }
       return !damaged.isEmpty();
-    }
-
-    private static void requireCompleteSuccessor(ArchiveReader reader, Manifest source) {
-      if (!Retirement.hasCompleteSuccessor(reader, source)) {
-        throw new CommandFailure(ErrorCode.INVALID_ARGUMENT.name(),
-            "no existing log was restored from instance " + source.keys().instance() + " of log "
-                + Names.quote(source.keys().logName()) + " up to its end offset " + source.getRange().endOffset()
-                + ", so nothing was retired; restore it, or pass --force to lose the records that only it holds");
-      }
     }
   }
 }

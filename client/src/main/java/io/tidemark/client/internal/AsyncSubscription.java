@@ -255,9 +255,9 @@ public final class AsyncSubscription {
   }
 
   private void handleSubscribed(ReadResponse.Subscribed subscribed) {
-    long restoredEndOffset = subscribed.version().flatMap(LogVersion::restoredEndOffset).orElse(Long.MAX_VALUE);
-    if (!opened && spec.isBareOffset() && spec.fromOffset() > restoredEndOffset) {
-      fail(Failure.createAmbiguousOffset(spec.fromOffset(), restoredEndOffset));
+    Optional<Long> restoredEndOffset = subscribed.version().flatMap(found -> found.findRestoreBelow(spec.fromOffset()));
+    if (!opened && spec.isBareOffset() && restoredEndOffset.isPresent()) {
+      fail(Failure.createAmbiguousOffset(spec.fromOffset(), restoredEndOffset.get()));
       return;
     }
     if (exchange != null) {

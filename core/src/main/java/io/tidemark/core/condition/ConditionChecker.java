@@ -43,7 +43,8 @@ public final class ConditionChecker {
     } else if (keys == null) {
       KeyTable table = new KeyTable(raft.getTail().getEndOffset(),
           host.getReplicationMemory().getKeyMemory().openAccount(host::requestDrainFromAnyThread));
-      keys = new TrackedKeys(table, new KeyLoader(table, raft, host));
+      keys = new TrackedKeys(table, new KeyLoader(table, raft, host,
+          state.getRetention().getLostRanges().findDenseStartOffset(table.getStartOffset())));
     } else {
       keys.loader().loadStep();
     }
@@ -146,6 +147,9 @@ public final class ConditionChecker {
   }
 
   private boolean mayFollowDiscardedRecords(BatchCondition condition, long offset) {
+    if (state.getRetention().getLostRanges().findRange(offset).isPresent()) {
+      return true;
+    }
     return condition.leaderEpochId() == LeaderEpochIndex.UNKNOWN
         ? !condition.isForced() && state.getHistory().isAboveRestore(offset)
         : state.getHistory().hasDiverged(offset, condition.leaderEpochId());

@@ -43,12 +43,13 @@ final class KeyLoader {
   private boolean isReading;
   private boolean isClosed;
 
-  KeyLoader(KeyTable table, RaftReplica raft, ReplicaHost host) {
+  /** No key is loaded below {@code denseStartOffset}, the end of the last lost range. */
+  KeyLoader(KeyTable table, RaftReplica raft, ReplicaHost host, long denseStartOffset) {
     this.table = table;
     this.raft = raft;
     this.host = host;
     endOffset = table.getStartOffset();
-    minOffset = endOffset - MAX_RECORD_COUNT;
+    minOffset = Math.max(denseStartOffset, endOffset - MAX_RECORD_COUNT);
   }
 
   /** Asks for the keys from {@code offset}. Returns whether the table lacks them now and may have them later. */

@@ -1,6 +1,7 @@
 package io.tidemark.core.consensus;
 
 import io.tidemark.core.log.EntryType;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PeerMessage;
@@ -35,7 +36,8 @@ final class ActivationEntries {
       }
     });
     long index =
-        appendNonces(EntryType.TERM_START, unanimousNonces, tally.mayFollowRestore(), findRestoredEndOffset(tally));
+        appendNonces(EntryType.TERM_START, unanimousNonces, tally.mayFollowRestore(), findRestoredEndOffset(tally),
+            tally.findDiscardedEndOffset());
     tally.getGrants().values().forEach(grant -> appendTrustDecision(grant.envelope()));
     if (!context.guard().isActive()) {
       int nodeId = context.config().nodeId();
@@ -55,7 +57,7 @@ final class ActivationEntries {
   /** Returns the index of the entry. A superseded run learns from it that it must start again. */
   long appendRejoin(int senderId, PeerMessage.Consensus envelope) {
     recordActivation(senderId, envelope);
-    return appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce()), false, Optional.empty());
+    return appendNonces(EntryType.REJOIN, List.of(envelope.senderNonce()), false, Optional.empty(), Optional.empty());
   }
 
   /** The decision precedes every record that its replica helps to commit, even if that replica then dies. */
@@ -74,12 +76,14 @@ final class ActivationEntries {
   }
 
   private long appendNonces(EntryType type, List<Long> nonces, boolean mayFollowRestore,
-      Optional<Long> restoredEndOffset) {
+      Optional<Long> restoredEndOffset, Optional<Long> discardedEndOffset) {
+    boolean commitsLostRanges = context.host().getNodeFormat() >= FormatVersion.V5;
     ReplicaLog log = context.log();
     Optional<Membership> membership = Optional.of(log.getMemberships().getCommitted())
         .filter(_ -> RecoveryTerms.mayBeOfLaterHistory(log.getTerm(), log.getMembership().term()));
     return leader.appendPayload(type, ActivationPayload.CODEC
         .encode(new ActivationPayload(nonces, context.activations().getActivations(), mayFollowRestore, membership,
-            restoredEndOffset.isPresent(), restoredEndOffset, true)));
+            restoredEndOffset.isPresent(), restoredEndOffset, true, commitsLostRanges,
+            discardedEndOffset.filter(_ -> commitsLostRanges))));
   }
 }

@@ -19,18 +19,21 @@ import java.util.Optional;
  * @param followsRestore whether the voters' durability markers show a restore
  * @param restoredEndOffset the end of the records that the discarded history is known to share; if it is absent
  *        although {@code followsRestore} is set, the entry's own offset
- * @param suspendsReaders whether the leader's release suspends Kafka reads and rights after a restore, which those
- *        before 0.4.0 do not
+ * @param suspendsReaders whether the leader's release suspends the rights after a restore, which those before 0.4.0 do
+ *        not
+ * @param commitsLostRanges whether the leader's release has format 5
+ * @param discardedEndOffset present if acknowledged records may be gone, so that a lost range is due: the highest end
+ *        that the voters' markers show, or 0
  */
 public record ActivationPayload(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore,
     Optional<Membership> membership, boolean followsRestore, Optional<Long> restoredEndOffset,
-    boolean suspendsReaders) {
+    boolean suspendsReaders, boolean commitsLostRanges, Optional<Long> discardedEndOffset) {
   static final Codec<ActivationPayload> CODEC = Codec.of(ActivationPayload.class);
 
   /** Records no restore. */
   public ActivationPayload(List<Long> nonces, Map<Integer, Activation> activations, boolean mayFollowRestore,
       Optional<Membership> membership) {
-    this(nonces, activations, mayFollowRestore, membership, false, Optional.empty(), true);
+    this(nonces, activations, mayFollowRestore, membership, false, Optional.empty(), true, true, Optional.empty());
   }
 
   public static ActivationPayload decode(Entry entry) {

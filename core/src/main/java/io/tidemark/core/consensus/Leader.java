@@ -133,11 +133,21 @@ public final class Leader {
 
   /** Appends an entry, and takes over the reference to {@code frame}. */
   public EntryHeader appendEntry(EntryType type, boolean startsSegment, int recordCount, ByteBuf frame) {
+    return appendFrame(type, startsSegment, recordCount, 0, frame);
+  }
+
+  /** Like {@link #appendEntry}, for the lost range from the end of the log up to {@code toOffset}. */
+  public EntryHeader appendLostRange(long toOffset, ByteBuf frame) {
+    return appendFrame(EntryType.LOST_RANGE, false, 0, toOffset, frame);
+  }
+
+  private EntryHeader appendFrame(EntryType type, boolean startsSegment, int recordCount, long lostEndOffset,
+      ByteBuf frame) {
     LogTail tail = log.getTail();
     boolean followsCheckpoint = tail.getIndex() == log.getSegments().getLastStart().getIndex();
     EntryHeader header = new EntryHeader(type, startsSegment || followsCheckpoint, tail.getIndex() + 1, log.getTerm(),
         tail.position().term(), tail.getEndOffset(), recordCount, tail.bytePosition(),
-        chooseEntryTime(tail.timeMillis()), frame.writerIndex() - EntryHeader.BYTES);
+        chooseEntryTime(tail.timeMillis()), frame.writerIndex() - EntryHeader.BYTES, lostEndOffset);
     Entry entry = Entry.seal(header, frame);
     try {
       context.appendEntry(entry);

@@ -60,6 +60,11 @@ public interface ReplicaHost {
     return FormatVersion.CURRENT;
   }
 
+  /** Returns the newest format of this node's release. */
+  default int getNodeFormat() {
+    return FormatVersion.CURRENT;
+  }
+
   /** Returns whether this replica has subscribers, or had any recently. */
   boolean hasReaders();
 

@@ -76,6 +76,17 @@ final class VoteTally {
   }
 
   /**
+   * Returns the highest end that the voters' markers show, or 0, if the election may give up acknowledged records: it
+   * follows a restore, or is won only by trusted disks.
+   */
+  Optional<Long> findDiscardedEndOffset() {
+    return showsRestore() || mayFollowRestore() && !isUnanimous()
+        ? Optional.of(grants.values().stream().flatMap(grant -> grant.rollback().stream())
+            .mapToLong(LogPosition::endOffset).max().orElse(0))
+        : Optional.empty();
+  }
+
+  /**
    * Returns the end offset of the records that every leader elected from the voters' disks must have, or 0 if the votes
    * prove none. After a restore, the discarded history began with such an election and may have replaced later records.
    *

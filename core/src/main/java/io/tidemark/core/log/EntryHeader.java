@@ -17,20 +17,34 @@ import java.util.List;
  * 12  int8 version, int8 type, int16 flags 40  int64  first offset   68  payload
  * </pre>
  *
+ * <p>
+ * A lost range has no record count. That field and the high 15 bits of the flags hold its end, in units of
+ * {@link #LOST_END_UNIT}.
+ *
  * @param startsSegment whether every replica starts a segment file, and takes a state checkpoint, before this entry
  * @param firstOffset the offset of the entry's first record; for an entry without records, of the next record
  * @param bytePosition the total size of all earlier frames of the log
  * @param timeMillis the leader's wall clock; before format 3, never below that of the previous entry
+ * @param lostEndOffset the end of an {@link EntryType#LOST_RANGE}; otherwise 0
  */
 public record EntryHeader(EntryType type, boolean startsSegment, long index, long term, long previousTerm,
-    long firstOffset, int recordCount, long bytePosition, long timeMillis, int payloadBytes) {
+    long firstOffset, int recordCount, long bytePosition, long timeMillis, int payloadBytes,
+    long lostEndOffset) {
   public static final int BYTES = 68;
+  public static final long LOST_END_UNIT = 1000;
 
   static final int PAYLOAD_CRC_INDEX = 4;
 
   private static final int FORMAT_VERSION = 1;
   private static final int STARTS_SEGMENT_FLAG = 1;
   private static final List<EntryType> TYPES = List.of(EntryType.values());
+
+  /** Creates the header of an entry that is no lost range. */
+  public EntryHeader(EntryType type, boolean startsSegment, long index, long term, long previousTerm, long firstOffset,
+      int recordCount, long bytePosition, long timeMillis, int payloadBytes) {
+    this(type, startsSegment, index, term, previousTerm, firstOffset, recordCount, bytePosition, timeMillis,
+        payloadBytes, 0);
+  }
 
   /**
    * Decodes the header at {@code start}, without moving the buffer's indexes.
@@ -49,9 +63,13 @@ public record EntryHeader(EntryType type, boolean startsSegment, long index, lon
       throw new MalformedDataException(
           "unsupported entry header: version=" + version + ", type=" + type + ", payloadBytes=" + payloadBytes);
     }
-    return new EntryHeader(TYPES.get(type), (buffer.getShort(start + 14) & STARTS_SEGMENT_FLAG) != 0,
+    int flags = buffer.getUnsignedShort(start + 14);
+    boolean isLostRange = type == EntryType.LOST_RANGE.ordinal();
+    return new EntryHeader(TYPES.get(type), (flags & STARTS_SEGMENT_FLAG) != 0,
         buffer.getLong(start + 16), buffer.getLong(start + 24), buffer.getLong(start + 32), buffer.getLong(start + 40),
-        buffer.getInt(start + 64), buffer.getLong(start + 48), buffer.getLong(start + 56), payloadBytes);
+        isLostRange ? 0 : buffer.getInt(start + 64), buffer.getLong(start + 48), buffer.getLong(start + 56),
+        payloadBytes,
+        isLostRange ? ((long) (flags >>> 1) << Integer.SIZE | buffer.getUnsignedInt(start + 64)) * LOST_END_UNIT : 0);
   }
 
   /** Returns false if no header begins at {@code start}, without computing a checksum. */
@@ -78,7 +96,7 @@ public record EntryHeader(EntryType type, boolean startsSegment, long index, lon
   }
 
   public long getEndOffset() {
-    return firstOffset + recordCount;
+    return type == EntryType.LOST_RANGE ? lostEndOffset : firstOffset + recordCount;
   }
 
   /** Returns whether this entry directly follows {@code tail}. */
@@ -91,9 +109,11 @@ public record EntryHeader(EntryType type, boolean startsSegment, long index, lon
   /** Fills in the first {@link #BYTES} of a frame whose payload is already written. */
   void write(ByteBuf frame) {
     frame.setInt(PAYLOAD_CRC_INDEX, Checksums.computeCrc(frame, BYTES, payloadBytes)).setInt(8, payloadBytes);
-    frame.setByte(12, FORMAT_VERSION).setByte(13, type.ordinal()).setShort(14, startsSegment ? STARTS_SEGMENT_FLAG : 0);
+    long lostEndUnits = lostEndOffset / LOST_END_UNIT;
+    frame.setByte(12, FORMAT_VERSION).setByte(13, type.ordinal());
+    frame.setShort(14, (int) (lostEndUnits >>> Integer.SIZE) << 1 | (startsSegment ? STARTS_SEGMENT_FLAG : 0));
     frame.setLong(16, index).setLong(24, term).setLong(32, previousTerm).setLong(40, firstOffset);
-    frame.setLong(48, bytePosition).setLong(56, timeMillis).setInt(64, recordCount);
+    frame.setLong(48, bytePosition).setLong(56, timeMillis).setInt(64, recordCount | (int) lostEndUnits);
     frame.setInt(0, computeCrc(frame, 0));
   }
 

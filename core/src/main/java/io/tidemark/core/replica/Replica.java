@@ -33,7 +33,6 @@ import io.tidemark.protocol.model.Membership;
 import io.tidemark.protocol.model.ReplicaStatus;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,6 @@ public final class Replica {
   private final StateMemory stateMemory;
 
   private @Nullable Sequencer sequencer;
-  private BooleanSupplier mayRaiseFormat = () -> true;
   private long announcedSegmentBytes;
   private String diskProblem = "";
   private String blobProblem = "";
@@ -107,7 +105,7 @@ public final class Replica {
 
   /** Answers {@link Query.FindStart} from the applied state. */
   public Response findStart(String consumerName, LogExtent extent) {
-    return state.findStart(consumerName, extent, host.getTimeMillis());
+    return state.findStart(consumerName, extent);
   }
 
   /** Returns one page of the applied named sessions. */
@@ -175,20 +173,13 @@ public final class Replica {
     return leader == null ? createNotLeaderFailure() : leader.getMembershipChange().handleRequest(request);
   }
 
-  /** Makes proposals wait while the log's format is outdated and {@code condition} is false. */
-  public void setRaiseCondition(BooleanSupplier condition) {
-    mayRaiseFormat = condition;
-  }
-
   /** Does the work that events and time have made due. */
   public void drain() {
     raft.drain(() -> {
       stateMemory.updateUsage(raft.getWatermarks().getVisible().getIndex(), host.getNanoTime());
       Sequencer current = updateSequencer();
       if (current != null) {
-        if (getRetention().getFormatVersion() >= host.getClusterFormat() || mayRaiseFormat.getAsBoolean()) {
-          current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
-        }
+        current.appendQueuedProposals(host.isCoalescing(), host.getClusterFormat());
       }
     });
     long segmentBytes = getRetention().chooseSegmentBytes(raft.getSegments());
@@ -243,7 +234,8 @@ public final class Replica {
         raft.getMembershipStatus().withLast(raft.getMembership()), Optional.of(raft.getTail().position()),
         watermarks.getDurable().getIndex(),
         watermarks.getCommit().getIndex(), listSilentFollowers(),
-        getRetention().findArchive().map(archive -> archive.archived().offset()), watermarks.getLocalFloor().offset());
+        getRetention().findArchive().map(archive -> archive.archived().offset()), watermarks.getLocalFloor().offset(),
+        getRetention().getLostRanges());
   }
 
   private List<Integer> listSilentFollowers() {

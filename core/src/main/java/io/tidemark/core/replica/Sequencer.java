@@ -71,6 +71,7 @@ final class Sequencer {
   private final ConditionChecker conditions;
   private final StateMemory stateMemory;
   private final ProducerClaims claims;
+  private final LostRangeWriter lostRanges;
   private final ReplicaHost host;
   private final Consumer<Proposal> onRepropose;
   private final ProposalQueue queue = new ProposalQueue();
@@ -106,6 +107,7 @@ final class Sequencer {
     this.state = state;
     this.conditions = conditions;
     claims = new ProducerClaims(raft.getTerm());
+    lostRanges = new LostRangeWriter(leader, state, host);
   }
 
   Leader getLeader() {
@@ -154,7 +156,8 @@ final class Sequencer {
       finishRewrite(rewrite, Objects.requireNonNull(speculativeSessions));
     }
     conditions.updateKeyTable();
-    if (queue.isEmpty() && !stateMemory.hasDueLimits() || !leader.isReady() || !isRoundDue(isCoalescing)) {
+    if (queue.isEmpty() && !stateMemory.hasDueLimits() && !lostRanges.isRangeDue(clusterFormat)
+        || !leader.isReady() || !isRoundDue(isCoalescing)) {
       return;
     }
     if (speculativeSessions == null) {
@@ -164,6 +167,9 @@ final class Sequencer {
     if (state.getRetention().getFormatVersion() < clusterFormat) {
       // Proposals wait until the format is applied, so that each is admitted and applied by the same rules.
       proposeFormat(clusterFormat);
+      return;
+    }
+    if (lostRanges.appendRangeIfDue(clusterFormat)) {
       return;
     }
     long startPosition = leader.getTail().bytePosition();
@@ -176,7 +182,7 @@ final class Sequencer {
       switch (queue.removeNext()) {
         case Proposal.Batch batch -> admitBatch(batch, speculativeSessions);
         case Proposal.Control control ->
-            appendControl(control.adaptToFormat(state.getRetention().getFormatVersion()), speculativeSessions);
+            appendControl(control, speculativeSessions);
       }
     }
     appendOpenBatches();
@@ -378,6 +384,11 @@ final class Sequencer {
     }
     if (retention.isDeleted()) {
       return Failure.of(ErrorCode.UNKNOWN_LOG, "log " + batch.append().logId() + " was deleted");
+    }
+    Failure offsetFailure =
+        lostRanges.checkAppend(leader.getTail().getEndOffset() + openRecordCount + batch.getRecordCount());
+    if (offsetFailure != null) {
+      return offsetFailure;
     }
     int rangeCount = openRangeCount + DataEntries.getStoredRanges(batch, retention.getFormatVersion()).size();
     long endPosition =

@@ -126,7 +126,8 @@ record Admission(RetentionData data, SegmentTable segments, long endBytePosition
         || data.snapshots.hasSnapshotAt(offset)) {
       return Optional.empty();
     }
-    long minOffset = offset + Math.ceilDiv(segments.getStarts().get(nextIndex).getEndOffset() - offset, 2);
+    long minOffset = data.lostRanges.addRecords(offset,
+        Math.ceilDiv(data.lostRanges.countRecords(offset, segments.getStarts().get(nextIndex).getEndOffset()), 2));
     return checkpoint.offset() >= minOffset
         ? Optional.empty()
         : Optional.of(createDiskFull("accepts the next checkpoint of consumer '" + checkpoint.name()

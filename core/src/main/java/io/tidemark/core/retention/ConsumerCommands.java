@@ -190,7 +190,6 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
           + ": it was rewound or restored again; stop its Kafka readers, and resume it again");
     }
     addDecision(consumer, "Kafka commits without a generation resumed at checkpoint " + consumer.getCheckpointOffset());
-    data.kafkaReads.resumeConsumer(consumer.name(), data.consumers.keySet());
     Ownership ownership = consumer.getOwnership();
     return storeConsumer(consumer.withKafkaState(Optional.empty(), consumer.kafkaMetadata())
         .withOwnership(ownership.epochUse().awaitsReader() ? ownership.withEpochUse(EpochUse.SHARED) : ownership));
@@ -262,7 +261,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
       data.removeObsoleteSnapshots();
       return Response.DONE;
     }
-    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset());
+    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset(), data.lostRanges);
     Response.Eviction preview = previewEviction(data, consumer, extent, data.formatVersion);
     ConsumerRecord evicted = recordEviction(consumer, command.reason());
     data.removeObsoleteSnapshots();
@@ -332,6 +331,9 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
     if (offset < 0) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + offset + " is negative");
     }
+    data.lostRanges.findRange(offset).ifPresent(range -> {
+      throw new RefusedException(ReadFailures.createLost(data, offset, range, snapshotKind));
+    });
     if (offset < data.floorOffset) {
       throw new RefusedException(ReadFailures.createBelowFloor(data, offset, snapshotKind));
     }
@@ -425,6 +427,7 @@ record ConsumerCommands(RetentionData data, EntryHeader entry, String actor) {
 
   static Response createResult(RetentionData data, EntryHeader entry, ConsumerRecord consumer) {
     return new ConsumerResponse.ConsumerResult(
-        consumer.toInfo(LogExtent.approximateAt(entry, data.descriptor.firstOffset()), data.originTimeMillis));
+        consumer.toInfo(LogExtent.approximateAt(entry, data.descriptor.firstOffset(), data.lostRanges),
+            data.originTimeMillis));
   }
 }

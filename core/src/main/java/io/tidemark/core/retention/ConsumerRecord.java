@@ -134,7 +134,7 @@ record ConsumerRecord(String name, long epoch, boolean evictable, String snapsho
   ConsumerInfo describeWithLag(LogExtent extent, long lagMillis) {
     long offset = getCheckpointOffset();
     return new ConsumerInfo(name, isRegistered() ? ConsumerInfo.State.REGISTERED : ConsumerInfo.State.EVICTED, offset,
-        epoch, evictable, snapshotKind, owner, extent.getEndOffset() - offset, extent.estimateBytesFrom(offset),
+        epoch, evictable, snapshotKind, owner, extent.countRecordsFrom(offset), extent.estimateBytesFrom(offset),
         lagMillis, evictionDecisionId, kafkaSuspension, awaitsResume(), filter);
   }
 }

@@ -7,6 +7,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.Units;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LostRange;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.time.Duration;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.function.Predicate;
 record FloorCommands(RetentionData data, EntryHeader entry) {
   /** Applies a trim that no leader added its facts to. */
   Response trimLog(String actor, long toOffset) {
-    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset());
+    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset(), data.lostRanges);
     return advanceFloor(new LeaderCommand.AdvanceFloor(toOffset, actor, RetentionPlanner.TRIM_REASON,
         new LeaderCommand.TrimSummary(0, entry.firstOffset(), extent.estimateBytesFrom(0), Map.of())));
   }
@@ -27,7 +28,8 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
       throw new RefusedException(ErrorCode.INVALID_ARGUMENT, "offset " + command.toOffset() + " is negative");
     }
     long previousOffset = data.floorOffset;
-    long reachableOffset = Math.min(command.toOffset(), entry.firstOffset());
+    long reachableOffset = Math.min(entry.firstOffset(),
+        data.lostRanges.findRange(command.toOffset()).map(LostRange::fromOffset).orElse(command.toOffset()));
     long newOffset = Math.min(reachableOffset, data.getSafeLimit());
     String limitedBy = newOffset < reachableOffset ? data.describeHolder() : "";
     if (newOffset > previousOffset) {
@@ -111,7 +113,8 @@ record FloorCommands(RetentionData data, EntryHeader entry) {
     addPositionSnapshot(newOffset);
     data.removeObsoleteSnapshots();
     // An entry between the plan and this one may have changed the range, so the planned size is scaled to it.
-    double fraction = (double) (newOffset - previousOffset) / Math.max(1, summary.toOffset() - summary.fromOffset());
+    double fraction = (double) data.lostRanges.countRecords(previousOffset, newOffset)
+        / Math.max(1, data.lostRanges.countRecords(summary.fromOffset(), summary.toOffset()));
     List<Integer> replicasLeftBehind = summary.durableOffsets().entrySet().stream()
         .filter(replica -> replica.getValue() < newOffset).map(Map.Entry::getKey).sorted().toList();
     new DecisionWriter(data, entry, actor).addDecision(Decision.Type.FLOOR_ADVANCE, data.getLogName(), reason,

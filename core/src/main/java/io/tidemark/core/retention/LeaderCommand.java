@@ -1,6 +1,5 @@
 package io.tidemark.core.retention;
 
-import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.WireTag;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.RetentionResponse;
@@ -74,11 +73,10 @@ public sealed interface LeaderCommand {
   /**
    * Applies all later entries by the rules of a newer format. An older release stops at this entry.
    *
-   * @param resumedSuspensionId if it is not 0, the entry stands for a {@code ResumeKafkaReads}, which releases before
-   *        0.4.0 cannot decode. It then raises nothing, so they ignore it
+   * @param resumedSuspensionId ignored; release 0.4.0 stored it in a command that raises nothing
    * @param forgottenNameWords the bits of {@link ForgottenNames}, with which the leader repeats the command for a log
    *        that awaits them
-   * @param resumedNames the consumers to which {@code kafkaReadSuspension} no longer applies
+   * @param resumedNames ignored
    */
   @WireTag(8)
   record RaiseFormat(int formatVersion, Optional<PossibleRestore> restore,
@@ -93,11 +91,6 @@ public sealed interface LeaderCommand {
     /** Names no restore. */
     public RaiseFormat(int formatVersion) {
       this(formatVersion, Optional.empty(), Optional.empty(), 0);
-    }
-
-    /** Returns the form of a {@code ResumeKafkaReads} for a log of format 2 or 3. */
-    public static RaiseFormat createResumption(long suspensionId) {
-      return new RaiseFormat(FormatVersion.V2, Optional.empty(), Optional.empty(), suspensionId);
     }
   }
 

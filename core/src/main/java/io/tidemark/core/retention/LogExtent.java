@@ -5,27 +5,35 @@ import io.tidemark.core.log.LogTail;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.space.SegmentOverhead;
 import io.tidemark.protocol.model.LogPosition;
+import io.tidemark.protocol.model.LostRanges;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
 
 /** Converts offsets to sizes and ages, from a replica's segment starts and its visible point {@code end}. */
-public record LogExtent(SegmentTable segments, LogTail end) {
+public record LogExtent(SegmentTable segments, LogTail end, LostRanges lostRanges) {
   /** Returns the extent that applying {@code entry} may use: it knows only the average record size. */
-  static LogExtent approximateAt(EntryHeader entry, long firstOffset) {
-    return new LogExtent(new SegmentTable(List.of(LogTail.createEmpty(firstOffset))), entry.getTailBefore());
+  static LogExtent approximateAt(EntryHeader entry, long firstOffset, LostRanges lostRanges) {
+    return new LogExtent(new SegmentTable(List.of(LogTail.createEmpty(firstOffset))), entry.getTailBefore(),
+        lostRanges);
   }
 
   public long getEndOffset() {
     return end.getEndOffset();
   }
 
+  /** Returns the number of records from {@code offset} to the end. */
+  public long countRecordsFrom(long offset) {
+    return lostRanges.countRecords(offset, getEndOffset());
+  }
+
   /** Returns an extent whose estimates for {@code offset} include the records below the segments. */
   LogExtent extendToOffset(long offset, long firstOffset) {
     return offset >= segments.getFirstStart().getEndOffset() || segments.getFirstStart().getIndex() == 0
         ? this
-        : new LogExtent(new SegmentTable(List.of(LogTail.createEmpty(firstOffset), segments.getFirstStart())), end);
+        : new LogExtent(new SegmentTable(List.of(LogTail.createEmpty(firstOffset), segments.getFirstStart())), end,
+            lostRanges);
   }
 
   /** Returns the first segment that a floor at {@code offset} keeps. */
@@ -77,14 +85,14 @@ public record LogExtent(SegmentTable segments, LogTail end) {
   }
 
   private long interpolate(long offset, ToLongFunction<LogTail> property) {
-    if (offset >= getEndOffset()) {
+    if (countRecordsFrom(offset) <= 0) {
       return property.applyAsLong(end);
     }
     int index = segments.findSegment(offset);
     LogTail lower = segments.getStarts().get(index);
     LogTail upper = index + 1 < segments.getStarts().size() ? segments.getStarts().get(index + 1) : end;
-    double fraction = (double) Math.max(0, offset - lower.getEndOffset())
-        / Math.max(1, upper.getEndOffset() - lower.getEndOffset());
+    double fraction = (double) Math.max(0, lostRanges.countRecords(lower.getEndOffset(), offset))
+        / Math.max(1, lostRanges.countRecords(lower.getEndOffset(), upper.getEndOffset()));
     return property.applyAsLong(lower)
         + (long) (fraction * (property.applyAsLong(upper) - property.applyAsLong(lower)));
   }

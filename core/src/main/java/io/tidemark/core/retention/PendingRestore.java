@@ -13,10 +13,20 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** A restore from an archive, which the first entry of the new log records as a decision. */
-public record PendingRestore(String actor, String reason) {
+/**
+ * A restore from an archive, which the first entry of the new log records as a decision.
+ *
+ * @param nextOffset the offset of the next record, which is the restored end if none is lost; absent before release
+ *        0.5.0
+ */
+public record PendingRestore(String actor, String reason, Optional<Long> nextOffset) {
   private static final int MAX_FORMER_LOG_COUNT = 16;
   private static final int MAX_LISTED_CONSUMER_COUNT = 10;
+
+  /** Creates the request for a restore, which has yet to claim its next offset. */
+  public PendingRestore(String actor, String reason) {
+    this(actor, reason, Optional.empty());
+  }
 
   /**
    * Replaces {@code lostSnapshots} by the last archived ones, and undoes a cut that only a lost one permitted. It
@@ -55,6 +65,8 @@ public record PendingRestore(String actor, String reason) {
     data.canGrow = false;
     data.deleted = false;
     data.endMarks.clear();
+    data.pendingLoss = Optional.empty();
+    data.restoreMark = Optional.empty();
   }
 
   /** Removes the decision pages below {@code intactPageIndex}, and returns how many decisions they held. */
@@ -128,6 +140,11 @@ public record PendingRestore(String actor, String reason) {
     data.invalidateCaches();
   }
 
+  /** Follows {@link #prepareState}. */
+  public void setNextOffset(RetentionState state, long offset) {
+    state.getData().pendingRestore = Optional.of(new PendingRestore(actor, reason, Optional.of(offset)));
+  }
+
   /** Makes the restored log inherit no object. Its floor must be at its end. */
   public void dropRoots(RetentionState state) {
     RetentionData data = state.getData();
@@ -143,8 +160,8 @@ public record PendingRestore(String actor, String reason) {
     return state.getData().pendingRestore.isPresent();
   }
 
-  /** Applies the first entry of a term, and returns whether it is the first of a restored log. */
-  public static boolean completeRestore(RetentionState state, EntryHeader entry) {
+  /** Applies the first entry of a term, and returns the restore if it is the first of a restored log. */
+  public static Optional<PendingRestore> completeRestore(RetentionState state, EntryHeader entry) {
     RetentionData data = state.getData();
     Optional<PendingRestore> restore = data.pendingRestore;
     restore.ifPresent(found -> {
@@ -153,6 +170,6 @@ public record PendingRestore(String actor, String reason) {
           found.reason);
       new PolicyCommands(data, entry, found.actor).endRefusal(new LeaderCommand.EndRefusal("the log was restored"));
     });
-    return restore.isPresent();
+    return restore;
   }
 }

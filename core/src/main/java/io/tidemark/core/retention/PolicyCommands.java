@@ -117,9 +117,12 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
   }
 
   Response resumeKafkaReads(PolicyCommand.ResumeKafkaReads command) {
-    data.kafkaReads.resumeReads(command.suspensionId(), data.getLogName())
-        .ifPresent(ended -> addDecision(Decision.Type.POLICY_CHANGE, data.getLogName(),
-            "Kafka reads above the restored offset " + ended.restoredEndOffset() + " resumed"));
+    data.restoreMark.ifPresent(reads -> {
+      reads.requireId(command.suspensionId(), data.getLogName());
+      data.restoreMark = Optional.empty();
+      addDecision(Decision.Type.POLICY_CHANGE, data.getLogName(),
+          "Kafka reads above the restored offset " + reads.suspension().restoredEndOffset() + " resumed");
+    });
     return Response.DONE;
   }
 
@@ -166,10 +169,6 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       throw new MalformedDataException("log " + data.getLogName() + " has format version " + command.formatVersion()
           + ", but this release reads up to version " + FormatVersion.CURRENT + "; upgrade this node");
     }
-    if (command.resumedSuspensionId() != 0) {
-      // Older releases would lack its decision.
-      data.kafkaReads.resumeReads(command.resumedSuspensionId(), data.getLogName());
-    }
     if (data.formatVersion < FormatVersion.V2 && command.formatVersion() >= FormatVersion.V2) {
       // A backup of format 1 passes this point again after each restore, at another time.
       data.generationId = entry.timeMillis();
@@ -181,8 +180,12 @@ record PolicyCommands(RetentionData data, EntryHeader entry, String actor) {
       new KafkaCommits(data, entry).suspendAfterUpgrade();
     }
     if (data.formatVersion < FormatVersion.V4 && command.formatVersion() >= FormatVersion.V4) {
-      data.kafkaReads.replaceSuspension(command.kafkaReadSuspension());
-      data.kafkaReads.addResumedNames(command.resumedNames());
+      data.restoreMark = command.kafkaReadSuspension().map(RestoreMark::new);
+    }
+    if (data.restoreMark.isPresent() && command.formatVersion() >= FormatVersion.V5 && !data.isMetadataLog()) {
+      // Readers of the discarded history may still run. The range refuses those that are beyond the present end.
+      data.restoreMark = Optional.empty();
+      data.pendingLoss = data.pendingLoss.or(() -> Optional.of(PendingLoss.UNKNOWN));
     }
     data.formatVersion = Math.max(data.formatVersion, command.formatVersion());
     return Response.DONE;

@@ -124,7 +124,7 @@ public final class Preconditions {
     if (failure.isPresent()) {
       return failure.get();
     }
-    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset());
+    LogExtent extent = LogExtent.approximateAt(entry, data.descriptor.firstOffset(), data.lostRanges);
     Response.Eviction preview =
         ConsumerCommands.previewEviction(data, shards.createSummary().orElseThrow(), extent, data.formatVersion);
     Response response =

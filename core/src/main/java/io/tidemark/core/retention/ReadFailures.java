@@ -4,6 +4,8 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.ShardNames;
 import io.tidemark.protocol.message.Failure;
+import io.tidemark.protocol.model.LostPosition;
+import io.tidemark.protocol.model.LostRange;
 import io.tidemark.protocol.model.MissingRange;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.SnapshotInfo;
@@ -76,6 +78,15 @@ final class ReadFailures {
     return new Failure(ErrorCode.BELOW_FLOOR, "offset " + offset + " of log '" + data.getLogName()
         + "' is below the floor " + data.floorOffset + cause + "; " + describeRecovery(range, snapshotKind), 0,
         Optional.of(range));
+  }
+
+  static Failure createLost(RetentionData data, long offset, LostRange lost, String snapshotKind) {
+    MissingRange recovery = createRange(data, offset, snapshotKind, 0);
+    return Failure.ofLostPosition("offset " + offset + " of log '" + data.getLogName() + "' follows records that a "
+        + "restore has lost: offsets [" + lost.fromOffset() + ", " + lost.toOffset() + "), by decision "
+        + lost.decisionId() + ". Discard what was built from them, and " + describeRecovery(recovery, snapshotKind)
+        + (lost.toOffset() < data.floorOffset ? "" : "; or accept them, and continue at offset " + lost.toOffset()),
+        new LostPosition(lost, data.floorOffset, recovery.snapshot()));
   }
 
   static Failure createEvicted(RetentionData data, ConsumerRecord consumer) {

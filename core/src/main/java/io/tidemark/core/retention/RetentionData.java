@@ -11,6 +11,7 @@ import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.ArchiveEndMark;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.model.RetentionExplanation;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.nio.ByteBuffer;
@@ -46,8 +47,9 @@ final class RetentionData {
       List<String> unregisteredNames, List<Long> abortedUploadIds, Map<String, Long> restoredEndOffsetsByName,
       long extraUploadBytes, boolean unusedFlag, long epochBase, Optional<ArchiveState> archive,
       Optional<PendingRestore> pendingRestore, ConsumerDeclarations.Image declarations,
-      Optional<KafkaReads.Image> kafkaReads, List<Long> formerLogIds, List<ArchiveEndMark> endMarks,
-      Optional<ForgottenNames.Image> forgottenNames, long lastTrustIndex) {}
+      Optional<RestoreMark> restoreMark, List<Long> formerLogIds, List<ArchiveEndMark> endMarks,
+      Optional<ForgottenNames.Image> forgottenNames, long lastTrustIndex, LostRanges lostRanges,
+      Optional<PendingLoss> pendingLoss) {}
 
   final LogDescriptor descriptor;
   final NavigableMap<String, ConsumerRecord> consumers = new TreeMap<>();
@@ -64,7 +66,6 @@ final class RetentionData {
   final SequencedSet<ArchiveEndMark> endMarks;
   final ForgottenNames forgottenNames = new ForgottenNames();
   final ConsumerDeclarations declarations;
-  final KafkaReads kafkaReads;
   final SnapshotCatalog snapshots;
   final DecisionLog decisions;
   /** The rules by which entries are applied. A rule that format 1 lacks must not be used before this is raised. */
@@ -87,6 +88,10 @@ final class RetentionData {
   Optional<Refusal> refusal;
   Optional<ArchiveState> archive;
   Optional<PendingRestore> pendingRestore;
+  LostRanges lostRanges;
+  Optional<PendingLoss> pendingLoss;
+  /** From format 5 on, only the metadata log has one. */
+  Optional<RestoreMark> restoreMark;
   /** The logs from whose archives this one was restored, oldest first. No entry reads or changes them. */
   List<Long> formerLogIds;
   /** Not replicated: the budget for which an append or upload has lately waited on this leader, or 0. */
@@ -100,7 +105,9 @@ final class RetentionData {
     this.descriptor = descriptor;
     image.consumers().forEach(this::putConsumer);
     declarations = new ConsumerDeclarations(image.declarations());
-    kafkaReads = new KafkaReads(image.kafkaReads());
+    restoreMark = image.restoreMark();
+    lostRanges = image.lostRanges();
+    pendingLoss = image.pendingLoss();
     snapshots = new SnapshotCatalog(image.snapshots());
     decisions = new DecisionLog(image.decisions());
     formatVersion = FormatVersion.fromField(image.formatVersion());
@@ -136,7 +143,7 @@ final class RetentionData {
             Optional.of(ArchiveState.createEmpty(0, descriptor.firstOffset()))
                 .filter(_ -> !descriptor.initialSettings().archiveUri().isEmpty()),
             Optional.empty(), ConsumerDeclarations.Image.EMPTY, Optional.empty(), List.of(), List.of(),
-            Optional.empty(), 0));
+            Optional.empty(), 0, LostRanges.NONE, Optional.empty()));
   }
 
   static RetentionData decode(LogDescriptor descriptor, byte[] bytes) {
@@ -153,8 +160,8 @@ final class RetentionData {
         decisions.toImage(),
         formatVersion, generationId, List.copyOf(unregisteredNames), List.copyOf(abortedUploadIds),
         new TreeMap<>(restoredEndOffsetsByName), extraUploadBytes, false, epochBase, archive, pendingRestore,
-        declarations.createImage(), kafkaReads.createImage(), formerLogIds, List.copyOf(endMarks),
-        forgottenNames.createImage(), lastTrustIndex);
+        declarations.createImage(), restoreMark, formerLogIds, List.copyOf(endMarks),
+        forgottenNames.createImage(), lastTrustIndex, lostRanges, pendingLoss);
     return () -> CODEC.encode(image);
   }
 

@@ -52,7 +52,7 @@ public final class RetentionExplainer {
   public Stream<HistoryPoint.ConsumerLag> streamConsumerLags() {
     return data.consumers.values().stream().filter(ConsumerRecord::isRegistered)
         .map(consumer -> new HistoryPoint.ConsumerLag(consumer.name(),
-            Math.max(0, extent.getEndOffset() - consumer.getCheckpointOffset())));
+            Math.max(0, extent.countRecordsFrom(consumer.getCheckpointOffset()))));
   }
 
   /** Returns the {@link Response.Eviction} that evicting a consumer would give, or the {@link Failure}. */
@@ -145,11 +145,15 @@ public final class RetentionExplainer {
         estimateLagMillis(offset));
   }
 
+  public long countRecords(long fromOffset, long toOffset) {
+    return data.lostRanges.countRecords(fromOffset, toOffset);
+  }
+
   /** Returns the age of the record at {@code offset}, or 0 if there is none yet. */
   public long estimateLagMillis(long offset) {
-    return offset >= extent.getEndOffset()
+    return extent.countRecordsFrom(offset) <= 0
         ? 0
-        : Math.max(0, nowMillis - times.findTimeMillis(offset)
+        : Math.max(0, nowMillis - times.findTimeMillis(data.lostRanges.findNextOffset(offset))
             .orElseGet(() -> extent.end().timeMillis() - extent.estimateAgeMillis(offset, data.originTimeMillis)));
   }
 
@@ -164,7 +168,7 @@ public final class RetentionExplainer {
   /** The lag grows between checkpoints, so a consumer is judged as of its last one until the next is overdue. */
   private Trend classifyTrend(ConsumerRecord consumer) {
     ConsumerRecord.Progress current = consumer.current();
-    if (current.offset() >= extent.getEndOffset()) {
+    if (extent.countRecordsFrom(current.offset()) <= 0) {
       return Trend.CURRENT;
     }
     long lagMillis = estimateLagMillis(current.offset());
@@ -178,9 +182,10 @@ public final class RetentionExplainer {
       return Trend.UNKNOWN;
     }
     // The error of an append time is a sixteenth of its age.
-    if (current.offset() >= current.endOffset() || lagMillis - lagMillis / 16 - silenceMillis < CURRENT_LAG_MILLIS
-        && extent.estimateBytesFrom(current.offset()) - extent.estimateBytesFrom(current.endOffset()) < data.budget
-            .getPercentage(5)) {
+    if (data.lostRanges.countRecords(current.offset(), current.endOffset()) <= 0
+        || lagMillis - lagMillis / 16 - silenceMillis < CURRENT_LAG_MILLIS
+            && extent.estimateBytesFrom(current.offset()) - extent.estimateBytesFrom(current.endOffset()) < data.budget
+                .getPercentage(5)) {
       return Trend.CURRENT;
     }
     return computeGrowthFraction(consumer) > 0 ? Trend.FALLING_BEHIND : Trend.CATCHING_UP;
@@ -197,9 +202,9 @@ public final class RetentionExplainer {
   }
 
   /** Returns the part of the recent appends that the consumer has not kept up with; negative if its lag shrinks. */
-  private static double computeGrowthFraction(ConsumerRecord consumer) {
-    long appendedCount = consumer.current().endOffset() - consumer.baseline().endOffset();
-    long consumedCount = consumer.getCheckpointOffset() - consumer.baseline().offset();
+  private double computeGrowthFraction(ConsumerRecord consumer) {
+    long appendedCount = data.lostRanges.countRecords(consumer.baseline().endOffset(), consumer.current().endOffset());
+    long consumedCount = data.lostRanges.countRecords(consumer.baseline().offset(), consumer.getCheckpointOffset());
     return (double) (appendedCount - consumedCount) / Math.max(1, appendedCount);
   }
 

@@ -24,8 +24,8 @@ import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.Decision;
 import io.tidemark.protocol.model.EpochUse;
-import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LogSettings;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.model.SessionInfo;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.LinkedHashSet;
@@ -151,9 +151,11 @@ public final class RetentionState {
 
   /** Applies a committed entry of records. The first one dates the lag of holders in the first segment. */
   public void applyData(EntryHeader entry) {
-    if (entry.firstOffset() == data.descriptor.firstOffset()) {
+    if (data.lostRanges.countRecords(data.descriptor.firstOffset(), entry.firstOffset()) == 0) {
       data.originTimeMillis = entry.timeMillis();
     }
+    // Only a leader of release 0.4.0 appends records while a range is due.
+    data.pendingLoss = Optional.empty();
   }
 
   /** Applies the first entry of a term that may follow a restore. Readers that name no history must read again. */
@@ -170,20 +172,17 @@ public final class RetentionState {
     }
   }
 
-  /** Applies the first entry of any term. {@code restore} is present if it follows a known restore. */
-  public void applyTermStart(EntryHeader entry, Optional<KafkaReadSuspension> restore, boolean suspendsReaders) {
-    data.kafkaReads.applyTermStart(entry.timeMillis(), restore,
-        suspendsReaders || data.formatVersion >= FormatVersion.V4);
-  }
-
-  public void expireKafkaReadSuspension(long timeMillis) {
-    data.kafkaReads.expireSuspension(timeMillis);
+  /** Applies the first entry of a term that follows a known restore. */
+  public void applyKnownRestore(long restoredEndOffset, long leaderEpochId) {
+    if (data.formatVersion < FormatVersion.V5 || data.isMetadataLog()) {
+      data.restoreMark = Optional.of(RestoreMark.addRestore(data.restoreMark, restoredEndOffset, leaderEpochId));
+    }
   }
 
   /** Returns the command that raises the log's format to {@code formatVersion}. */
   public LeaderCommand createFormatCommand(int formatVersion) {
-    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore, data.kafkaReads.findSuspension(""), 0,
-        Optional.empty(), data.kafkaReads.listResumedNames());
+    return new LeaderCommand.RaiseFormat(formatVersion, unrecordedRestore,
+        data.restoreMark.map(RestoreMark::suspension), 0);
   }
 
   /** Applies a committed {@link LeaderCommand}, without moving the indexes of {@code payload}. */
@@ -229,6 +228,14 @@ public final class RetentionState {
 
   public long getLastTrustIndex() {
     return data.lastTrustIndex;
+  }
+
+  public String getLogName() {
+    return data.getLogName();
+  }
+
+  public LostRanges getLostRanges() {
+    return data.lostRanges;
   }
 
   public Floor getFloor() {
@@ -326,7 +333,7 @@ public final class RetentionState {
         consumer.flatMap(found -> found.getOwnership().restoredEndOffset()),
         consumer.flatMap(ConsumerRecord::findKeptEndOffset), getFirstOffset(),
         consumer.flatMap(ConsumerRecord::kafkaMetadata), 0,
-        data.kafkaReads.findSuspension(consumerName));
+        data.restoreMark.map(RestoreMark::suspension));
   }
 
   /** Returns the refusal of another registration of {@code consumerName}, if it is registered. */
@@ -342,6 +349,12 @@ public final class RetentionState {
    */
   public Optional<Failure> checkRead(long offset, String consumerName) {
     return data.deleted ? Optional.of(createDeletedFailure()) : ReadFailures.checkRead(data, offset, consumerName);
+  }
+
+  /** Like {@link #checkRead}, for the position of a reader, which must not be inside a lost range either. */
+  public Optional<Failure> checkPosition(long offset, String consumerName) {
+    return data.deleted ? checkRead(offset, consumerName)
+        : new LossCommands(data).checkPosition(offset, consumerName).or(() -> checkRead(offset, consumerName));
   }
 
   /** Returns the consumers that {@link #checkRead} refuses at any offset. */

@@ -138,6 +138,11 @@ public final class DataEntries {
         | (refusals.isEmpty() ? 0 : REFUSAL_FLAG));
   }
 
+  /** Writes the payload of a lost range: its gap batch, with the row of no session. */
+  public static ByteBuf writeGapPayload(ByteBuf frame, long fromOffset, long toOffset) {
+    return RecordBatches.writeGap(frame, fromOffset, toOffset).writeZero(ROW_BYTES).writeInt(1);
+  }
+
   /** Returns whether a batch has ranges. Otherwise nothing is written. */
   private static boolean writeRanges(ByteBuf frame, List<Proposal.Batch> batches, int formatVersion) {
     int rangeCount = 0;

@@ -1,6 +1,7 @@
 package io.tidemark.core.state;
 
 import io.tidemark.core.log.LogDescriptor;
+import io.tidemark.core.retention.LossCommands;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.FormatVersion;
@@ -55,11 +56,15 @@ public record HistoryCheck(LeaderEpochIndex history, RetentionState retention, l
   }
 
   private Optional<Failure> checkOffset(long offset, long leaderEpochId) {
+    Optional<Failure> lostPosition = new LossCommands(retention).checkPosition(offset, "");
+    if (lostPosition.isPresent()) {
+      return lostPosition;
+    }
     // The controller computes the metadata log's offsets on its leader.
     boolean needsLeaderEpochId = history.isAboveRestore(offset) && request.logId() != LogDescriptor.METADATA_LOG_ID
         && request.precondition().filter(Precondition::isForced).isEmpty();
     return needsLeaderEpochId && leaderEpochId == LeaderEpochIndex.UNKNOWN
-        ? Optional.of(Failure.createAmbiguousOffset(offset, history.findRestoredEndOffset().orElseThrow()))
+        ? Optional.of(Failure.createAmbiguousOffset(offset, history.findRestoreBelow(offset).orElseThrow()))
         : checkLeaderEpochId(offset, leaderEpochId);
   }
 

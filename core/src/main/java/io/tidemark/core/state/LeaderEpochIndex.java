@@ -6,6 +6,7 @@ import io.tidemark.core.log.Entry;
 import io.tidemark.protocol.Checksums;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.model.LeaderEpoch;
+import io.tidemark.protocol.model.LostRanges;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,9 +16,9 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * Which leadership wrote which records. After a restore, offsets, indexes and terms all repeat, so each leadership has
- * a <em>leader epoch id</em>. Its high 32 bits are the highest time up to its first entry in seconds, and the others
- * a hash of that entry, which includes the nonces of restarted voters.
+ * Which leadership wrote which records. After a restore that looks like a power loss, offsets, indexes and terms all
+ * repeat, so each leadership has a <em>leader epoch id</em>. Its high 32 bits are the highest time up to its first
+ * entry in seconds, and the others a hash of that entry, which includes the nonces of restarted voters.
  *
  * <p>
  * In format 4, a possible restore starts <em>tagged</em> ids: bit 0 is clear, and all leaderships until the next one
@@ -39,14 +40,16 @@ public final class LeaderEpochIndex {
   private final NavigableMap<Long, LeaderEpoch> restoresByFirstOffset = new TreeMap<>();
 
   private Optional<Long> restoredEndOffset;
+  private LostRanges lostRanges;
 
   LeaderEpochIndex(List<LeaderEpoch> terms) {
-    this(terms, Optional.empty());
+    this(terms, Optional.empty(), LostRanges.NONE);
   }
 
   /** Creates a copy of the index whose {@link #listTerms} returned {@code terms}. */
-  public LeaderEpochIndex(List<LeaderEpoch> terms, Optional<Long> restoredEndOffset) {
+  public LeaderEpochIndex(List<LeaderEpoch> terms, Optional<Long> restoredEndOffset, LostRanges lostRanges) {
     this.restoredEndOffset = restoredEndOffset;
+    this.lostRanges = lostRanges;
     for (LeaderEpoch term : terms) {
       if (term.previousId().isPresent()) {
         restoresByFirstOffset.put(term.firstOffset(), term);
@@ -68,14 +71,19 @@ public final class LeaderEpochIndex {
     return idsByFirstOffset.descendingMap().values().stream().limit(MAX_TERM_COUNT).toList().getLast();
   }
 
-  /** Returns the lowest offset above which a known restore may have changed records. A power loss does not count. */
+  /** Returns the lowest offset above which a known restore without a lost range may have changed records. */
   public Optional<Long> findRestoredEndOffset() {
     return restoredEndOffset;
   }
 
   /** Returns whether {@code offset} may also have followed records that a restore has discarded. */
   public boolean isAboveRestore(long offset) {
-    return restoredEndOffset.isPresent() && offset > restoredEndOffset.get();
+    return findRestoreBelow(offset).isPresent();
+  }
+
+  /** Returns the restored end that makes {@link #isAboveRestore} true. */
+  public Optional<Long> findRestoreBelow(long offset) {
+    return restoredEndOffset.filter(endOffset -> endOffset < offset).or(() -> lostRanges.findSharedOffsetBelow(offset));
   }
 
   /**
@@ -191,9 +199,13 @@ public final class LeaderEpochIndex {
   }
 
   void recordRestore(long endOffset) {
-    if (!isAboveRestore(endOffset)) {
-      restoredEndOffset = Optional.of(endOffset);
-    }
+    restoredEndOffset = Optional.of(Math.min(endOffset, restoredEndOffset.orElse(endOffset)));
+  }
+
+  /** No discarded history has the offsets after the last of {@code ranges}, which keeps the restored end below it. */
+  void applyLostRange(LostRanges ranges) {
+    lostRanges = ranges;
+    restoredEndOffset = Optional.empty();
   }
 
   private static <T> void addTerm(NavigableMap<Long, T> terms, long firstOffset, T term) {

@@ -10,6 +10,8 @@ import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.SegmentTable;
 import io.tidemark.core.retention.ConsumerMemory;
 import io.tidemark.core.retention.LogExtent;
+import io.tidemark.core.retention.LossCommands;
+import io.tidemark.core.retention.PendingLoss;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.Preconditions;
 import io.tidemark.core.retention.RetentionState;
@@ -28,7 +30,6 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SessionCommand;
 import io.tidemark.protocol.message.SessionResponse;
-import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.LeaderEpoch;
 import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.SequenceRanges;
@@ -88,12 +89,11 @@ public final class LogState implements StateMachine {
 
   public LogVersion getVersion(long endOffset) {
     return new LogVersion(history.findLeaderEpochId(endOffset), preconditions.getSettingsEpoch(),
-        history.findRestoredEndOffset(), PendingRestore.listFormerLogIds(retention));
+        history.findRestoredEndOffset(), PendingRestore.listFormerLogIds(retention), retention.getLostRanges());
   }
 
   /** Answers {@link Query.FindStart}. */
-  public Response findStart(String consumerName, LogExtent extent, long timeMillis) {
-    retention.expireKafkaReadSuspension(timeMillis);
+  public Response findStart(String consumerName, LogExtent extent) {
     Response response = retention.findStart(consumerName, extent);
     return response instanceof ConsumerResponse.StartPoint start
         ? start.withRewindEndOffset(preconditions.getRewindEndOffset(consumerName))
@@ -220,21 +220,13 @@ public final class LogState implements StateMachine {
         yield result;
       }
       case TERM_START -> {
-        recordTimelineStart(entry.header());
-        boolean followsArchiveRestore = PendingRestore.completeRestore(retention, entry.header());
-        if (followsArchiveRestore) {
-          history.recordRestore(entry.header().firstOffset());
-        }
-        long leaderEpochId = history.applyTermStart(entry, times == null ? 0 : times.clockSteps().getMaxFromMillis(),
-            retention.getFormatVersion());
-        ActivationPayload payload = ActivationPayload.decode(entry);
-        retention.applyTermStart(entry.header(), followsArchiveRestore || payload.followsRestore()
-            ? Optional.of(new KafkaReadSuspension(payload.restoredEndOffset().orElse(entry.header().firstOffset()),
-                leaderEpochId))
-            : Optional.empty(), payload.suspendsReaders());
-        if (followsArchiveRestore || payload.mayFollowRestore()) {
-          retention.applyPossibleRestore(entry.header(), leaderEpochId);
-        }
+        applyTermStart(entry);
+        yield Response.DONE;
+      }
+      case LOST_RANGE -> {
+        new LossCommands(retention).applyLostRange(entry.header(),
+            history.findRestoredEndOffset().orElse(entry.header().firstOffset()));
+        history.applyLostRange(retention.getLostRanges());
         yield Response.DONE;
       }
       case STATE_LIMITS -> {
@@ -282,13 +274,40 @@ public final class LogState implements StateMachine {
     }
     sessions = SessionTable.decode(image.sessions());
     retention = RetentionState.decode(descriptor, image.retention());
-    history = new LeaderEpochIndex(image.terms(), image.restoredEndOffset());
+    history = new LeaderEpochIndex(image.terms(), image.restoredEndOffset(), retention.getLostRanges());
     preconditions = new Preconditions(image.preconditions());
     commands.restoreImage(new CommandDeduplicationTable.Image(image.answers(), image.forgottenIndex()));
     trimsAndSessions.restoreImage(image.trimsAndSessions());
     times = image.times().map(LogTimes::restoreImage).orElse(null);
     timelineStarts.clear();
     timelineStarts.addAll(image.timelineStarts());
+  }
+
+  private void applyTermStart(Entry entry) {
+    EntryHeader header = entry.header();
+    ActivationPayload payload = ActivationPayload.decode(entry);
+    recordTimelineStart(header);
+    Optional<PendingRestore> restore = PendingRestore.completeRestore(retention, header);
+    boolean losesArchiveTail =
+        restore.isPresent() && !restore.get().nextOffset().equals(Optional.of(header.firstOffset()));
+    if (losesArchiveTail) {
+      history.recordRestore(header.firstOffset());
+    }
+    long leaderEpochId = history.applyTermStart(entry, times == null ? 0 : times.clockSteps().getMaxFromMillis(),
+        retention.getFormatVersion());
+    // Releases before 0.4.0 mark no restore, so one that they led is ignored.
+    if ((losesArchiveTail || payload.followsRestore())
+        && (payload.suspendsReaders() || retention.getFormatVersion() >= FormatVersion.V4)) {
+      retention.applyKnownRestore(payload.restoredEndOffset().orElse(header.firstOffset()), leaderEpochId);
+    }
+    if (restore.isPresent() || payload.mayFollowRestore()) {
+      retention.applyPossibleRestore(header, leaderEpochId);
+    }
+    LossCommands losses = new LossCommands(retention);
+    if (losesArchiveTail && payload.commitsLostRanges()) {
+      losses.announceLoss(new PendingLoss(0, restore.orElseThrow().nextOffset().orElse(0L)));
+    }
+    payload.discardedEndOffset().ifPresent(endOffset -> losses.announceLoss(new PendingLoss(endOffset, 0)));
   }
 
   private void recordTimes(EntryHeader header, long maxTimestamp) {

@@ -4,9 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.tidemark.core.log.EntryType;
 import io.tidemark.core.retention.LeaderCommand;
 import io.tidemark.core.retention.RetentionState;
-import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.BatchCondition;
 import io.tidemark.protocol.model.ConditionRefusal;
@@ -92,14 +90,6 @@ public sealed interface Proposal {
     public static Control ofLeaderCommand(LogRequest.@Nullable Control request, LeaderCommand command,
         Consumer<Response> onResponse) {
       return new Control(request, EntryType.LEADER_COMMAND, RetentionState.encodeLeaderCommand(command), onResponse);
-    }
-
-    /** Returns an equivalent proposal that every replica of a log with {@code formatVersion} decodes. */
-    public Control adaptToFormat(int formatVersion) {
-      return formatVersion < FormatVersion.V4 && request != null
-          && request.command() instanceof PolicyCommand.ResumeKafkaReads(long suspensionId)
-              ? ofLeaderCommand(request, LeaderCommand.RaiseFormat.createResumption(suspensionId), onResponse)
-              : this;
     }
 
     @Override

@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.model.SnapshotInfo;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -397,7 +398,7 @@ class OwnershipTest {
 
   private ConsumerResponse.StartPoint findStart(String consumerName) {
     return (ConsumerResponse.StartPoint) log.state.findStart(consumerName,
-        LogExtent.approximateAt(log.appendEntry(EntryType.REJOIN, 0, 40), 0));
+        LogExtent.approximateAt(log.appendEntry(EntryType.REJOIN, 0, 40), 0, LostRanges.NONE));
   }
 
   private long getReadEpoch() {

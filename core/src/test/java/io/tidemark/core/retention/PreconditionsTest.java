@@ -18,6 +18,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.model.Precondition;
 import java.util.List;
 import java.util.Map;
@@ -138,7 +139,8 @@ class PreconditionsTest {
         new LogRequest.Control(2, 0, "tester", new ConsumerCommand.RegisterConsumer("audit", 80, true, "", ""));
 
     assertThat(
-        new HistoryCheck(new LeaderEpochIndex(List.of(), Optional.of(60L)), log.state, 100, registration).findFailure())
+        new HistoryCheck(new LeaderEpochIndex(List.of(), Optional.of(60L), LostRanges.NONE), log.state, 100,
+            registration).findFailure())
         .map(Failure::code).contains(ErrorCode.HISTORY_DIVERGED);
   }
 
@@ -260,7 +262,7 @@ class PreconditionsTest {
   }
 
   private boolean isRefusedByLeader(Command command, Optional<Precondition> precondition) {
-    return new HistoryCheck(new LeaderEpochIndex(List.of(), Optional.empty()), log.state, 100,
+    return new HistoryCheck(new LeaderEpochIndex(List.of(), Optional.empty(), LostRanges.NONE), log.state, 100,
         new LogRequest.Control(1, 0, "tester", command).withPrecondition(precondition)).findFailure().isPresent();
   }
 

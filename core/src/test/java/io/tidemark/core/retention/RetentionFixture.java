@@ -134,7 +134,7 @@ final class RetentionFixture {
   }
 
   LogExtent getExtent() {
-    return new LogExtent(segments, tail);
+    return new LogExtent(segments, tail, state.getLostRanges());
   }
 
   RetentionExplainer createExplainer(long appendBytesPerSecond) {

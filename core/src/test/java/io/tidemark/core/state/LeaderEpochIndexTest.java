@@ -12,6 +12,7 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.codec.Codec;
 import io.tidemark.protocol.model.LeaderEpoch;
+import io.tidemark.protocol.model.LostRanges;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -202,7 +203,7 @@ class LeaderEpochIndexTest {
     for (int count = 0; count < termCount; count++) {
       startTerm(firstOffset + count, false);
     }
-    history = new LeaderEpochIndex(history.listTerms(), history.findRestoredEndOffset());
+    history = new LeaderEpochIndex(history.listTerms(), history.findRestoredEndOffset(), LostRanges.NONE);
   }
 
   private long startDiscardedTerm(long firstOffset) {
@@ -214,7 +215,8 @@ class LeaderEpochIndexTest {
 
   private void startRestoredTerm(long firstOffset) {
     startTerm(firstOffset,
-        new ActivationPayload(List.of(), Map.of(), true, Optional.empty(), true, Optional.empty(), true));
+        new ActivationPayload(List.of(), Map.of(), true, Optional.empty(), true, Optional.empty(), true, false,
+            Optional.empty()));
   }
 
   private long startTerm(long firstOffset, boolean mayFollowRestore) {

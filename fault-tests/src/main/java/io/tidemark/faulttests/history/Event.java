@@ -40,6 +40,12 @@ public sealed interface Event {
   /** The log has replaced a deleted one of its name, which ended at {@code deletedEndOffset}. */
   record Recreation(Interval time, long deletedEndOffset) implements Event {}
 
+  /**
+   * All disks were copied at the start of {@code time}, and the log has been restored from that copy by its end, with
+   * this lost range. No request was open at either moment.
+   */
+  record Restore(Interval time, long fromOffset, long toOffset) implements Event {}
+
   /** The last event. Every submitted record has an {@link Append} before it. */
   record End(Interval time) implements Event {}
 

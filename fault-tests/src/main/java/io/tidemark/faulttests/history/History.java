@@ -72,6 +72,16 @@ public final class History {
     return streamEvents(type).collect(Collectors.groupingBy(classifier, TreeMap::new, Collectors.toList()));
   }
 
+  /** Returns the history without what its restores have discarded. */
+  History omitDiscardedEvents() {
+    List<Event.Restore> restores = listEvents(Event.Restore.class);
+    return restores.isEmpty() ? this
+        : new History(eventsByType.values().stream().flatMap(List::stream)
+            .filter(event -> event instanceof Event.Defect || restores.stream().noneMatch(
+                restore -> restore.time().start() <= event.time().start() && event.time().end() < restore.time().end()))
+            .toList());
+  }
+
   private void addEvent(Event event) {
     eventsByType.computeIfAbsent(event.getClass(), _ -> new ArrayList<>()).add(event);
   }

@@ -10,8 +10,10 @@ public final class HistoryChecker {
 
   private HistoryChecker() {}
 
-  public static Report checkHistory(History history) {
+  public static Report checkHistory(History recorded) {
     Report report = new Report();
+    new RestoreChecks(recorded, report).checkAll();
+    History history = recorded.omitDiscardedEvents();
     Observations observed = new Observations(history);
     checkEvidence(history, observed, report);
     new RecordChecks(history, observed, report).checkAll();

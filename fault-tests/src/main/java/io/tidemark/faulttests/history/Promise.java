@@ -4,8 +4,10 @@ package io.tidemark.faulttests.history;
 public enum Promise {
   /** An acknowledged record stays at its offset with its bytes. */
   DURABILITY,
-  /** Offsets have no gaps, and each reader receives them in order. */
+  /** Offsets have no gaps other than lost ranges, and each reader receives them in order. */
   DENSE_OFFSETS,
+  /** After a restore, no offset has a second record, and no reader continues inside the lost range. */
+  UNIQUE_OFFSETS,
   /** All readers and nodes return the same record at an offset, and only records that were submitted. */
   AGREEMENT,
   /** Once an offset was seen or acknowledged, no later request finds a shorter log or a lower floor. */

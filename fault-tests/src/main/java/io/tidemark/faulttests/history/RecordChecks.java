@@ -59,7 +59,8 @@ record RecordChecks(History history, Observations observed, Report report) {
     }
     for (Event.Read read : history.listEvents(Event.Read.class)) {
       Long expectedOffset = nextOffsets.put(read.reader(), read.getEndOffset());
-      report.require(Objects.equals(expectedOffset, read.firstOffset()), Promise.DENSE_OFFSETS,
+      report.require(expectedOffset != null && skipLostOffsets(expectedOffset) == read.firstOffset(),
+          Promise.DENSE_OFFSETS,
           "%s received offset %d, expected %s", read.reader(), read.firstOffset(), expectedOffset);
     }
     long endOffset = observed.endOffsets.getMaximum();
@@ -67,9 +68,16 @@ record RecordChecks(History history, Observations observed, Report report) {
         observed.digestsByOffset.keySet().stream().filter(offset -> offset < observed.firstOffset).count();
     report.require(reusedCount == 0, Promise.DENSE_OFFSETS, "%d records reuse offsets of the deleted log, below %d",
         reusedCount, observed.firstOffset);
-    long unreadCount = endOffset - observed.firstOffset - (observed.digestsByOffset.size() - reusedCount);
+    long unreadCount = endOffset - observed.firstOffset - (observed.digestsByOffset.size() - reusedCount)
+        - history.streamEvents(Event.Restore.class).mapToLong(restore -> restore.toOffset() - restore.fromOffset())
+            .sum();
     report.require(unreadCount == 0, Promise.DENSE_OFFSETS, "no reader received %d of the offsets below %d",
         unreadCount, endOffset);
+  }
+
+  private long skipLostOffsets(long offset) {
+    return history.streamEvents(Event.Restore.class).filter(restore -> restore.fromOffset() == offset)
+        .mapToLong(restore -> skipLostOffsets(restore.toOffset())).findAny().orElse(offset);
   }
 
   private void checkRealTimeOrder() {

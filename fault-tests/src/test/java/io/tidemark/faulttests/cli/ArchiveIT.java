@@ -72,9 +72,9 @@ class ArchiveIT {
     }
 
     try (var restored = new TestCluster(options)) {
-      long endOffset =
-          restored.runCommand("cluster restore --json --reason fire --set archive-interval=200ms --uri", uri)
-              .expectObject().path("end_offset").asLong();
+      var result = restored.runCommand("cluster restore --json --reason fire --set archive-interval=200ms --uri", uri)
+          .expectObject();
+      long endOffset = result.path("end_offset").asLong();
       assertThat(endOffset).isBetween(RECORD_COUNT + 100L, LOST_END_OFFSET - 1L);
       relayOutbox(restored, 3 * RECORD_COUNT);
 
@@ -91,7 +91,7 @@ class ArchiveIT {
       awaitArchive(restored);
       assertThat(restored.runCommand("archive verify --json --uri", uri).expectObjects())
           .extracting(report -> report.path("end_offset").asLong())
-          .containsExactlyInAnyOrder(endOffset, 3L * RECORD_COUNT);
+          .containsExactlyInAnyOrder(endOffset, result.path("next_offset").asLong() + 3L * RECORD_COUNT - endOffset);
     }
   }
 
@@ -166,7 +166,7 @@ class ArchiveIT {
       assertThat(restored.runCommand("read orders").expectSuccess().lines()).hasSize(5).hasSameElementsAs(records);
       assertThat(restored.runCommand("access list --json").expectObject().path("log_pattern").asString())
           .isEqualTo(LOG_NAME);
-      assertThat(restored.runCommand("retention export orders:0").expectObjects()).hasSize(71);
+      assertThat(restored.runCommand("retention export orders:0").expectObjects()).hasSize(72);
     }
   }
 
@@ -202,8 +202,15 @@ class ArchiveIT {
       var reader = new ArchiveReader(stores.openStore(uri));
       waitUntil(() -> reader.listManifests(LOG_NAME).stream().anyMatch(manifest -> manifest.floorOffset() == 400));
       assertThat(sourceEntries.list()).hasSize(objectCount);
-      restored.runCommand("archive retire other --json --uri", uri).expectError("UNKNOWN_LOG");
-      restored.runCommand("archive retire", instance.replaceFirst("-\\d+-\\d+$", ""), "--uri", uri).expectSuccess();
+      String successorId = reader.listManifests(LOG_NAME).stream().filter(manifest -> manifest.floorOffset() == 400)
+          .findAny().orElseThrow().keys().instance();
+      String retireCommand = "archive retire " + instance.replaceFirst("-\\d+-\\d+$", "") + " --json --uri " + uri;
+      restored.runCommand("archive retire other --json --uri", uri, "--successor", successorId)
+          .expectError("UNKNOWN_LOG");
+      assertThat(restored.runCommand(retireCommand).parseLines().getLast().path("message").asString())
+          .contains("--successor");
+      restored.runCommand(retireCommand, "--successor", "other").expectError("INVALID_ARGUMENT");
+      restored.runCommand(retireCommand, "--successor", successorId).expectSuccess();
       restored.runCommand("x\n".getBytes(UTF_8), "append orders").expectSuccess();
 
       waitUntil(() -> sourceEntries.list().length < objectCount);
@@ -236,7 +243,7 @@ class ArchiveIT {
   void restoredSiteReusesNoOffsetOfADeletedLogAndAsksWhetherADrillIsMeant(@TempDir Path directory) throws IOException {
     String uri = directory.toUri().toString();
     String options = "--nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort();
-    String restoreCommand = "cluster restore --json --reason test --uri " + uri;
+    String restoreCommand = "cluster restore --json --reason test --allow-missing --uri " + uri;
     try (var original = new TestCluster(options)) {
       for (String name : List.of(LOG_NAME, "deleted", "detached")) {
         original.getClient().getAdmin().createLog(name, Map.of("archive-uri", uri, "archive-interval", "100ms"));
@@ -287,7 +294,8 @@ class ArchiveIT {
       cluster.getClient().getAdmin().deleteLog(LOG_NAME);
       String instance = cluster.runCommand("log restore orders --json --reason drill --uri", uri).expectObject()
           .path("instance").asString();
-      String retireCommand = "archive retire " + instance.replaceFirst("-\\d+-\\d+$", "") + " --json --uri " + uri;
+      String clusterId = instance.replaceFirst("-\\d+-\\d+$", "");
+      String retireCommand = "archive retire " + clusterId + " --json --uri " + uri + " --successor " + clusterId;
       cluster.getClient().getAdmin().deleteLog(LOG_NAME);
       cluster.runCommand(retireCommand).expectError("INVALID_ARGUMENT");
 

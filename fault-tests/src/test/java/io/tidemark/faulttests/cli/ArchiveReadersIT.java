@@ -80,7 +80,9 @@ class ArchiveReadersIT {
 
     try (var drill = new TestCluster(
         "--nodes 1 --racks 1 --set archive-roots=" + uri + " --base-port " + TestCluster.findBasePort())) {
-      drill.runCommand("log restore ledger --reason drill --set archive-interval=100ms --uri", uri).expectSuccess();
+      long nextOffset =
+          drill.runCommand("log restore ledger --json --reason drill --set archive-interval=100ms --uri", uri)
+              .expectObject().path("next_offset").asLong();
       drill.runCommand("c\n".getBytes(UTF_8), "append ledger").expectSuccess();
       cluster.getClient().getAdmin().updateSettings("ledger", Map.of("archive-interval", "100ms"));
       ArchiveIT.awaitArchive(cluster, "ledger");
@@ -89,7 +91,7 @@ class ArchiveReadersIT {
       assertThat(drill.runCommand("read ledger --consumer audit --values-only").expectSuccess()).isEqualTo("a\nc\n");
       assertThat(cluster.runCommand("read ledger --values-only").expectSuccess()).isEqualTo("a\nb\n");
       assertThat(cluster.runCommand("archive verify ledger --json --uri", uri).expectObjects())
-          .extracting(report -> report.path("end_offset").asLong()).containsExactly(2L, 2L);
+          .extracting(report -> report.path("end_offset").asLong()).containsExactlyInAnyOrder(2L, nextOffset + 1);
     }
   }
 

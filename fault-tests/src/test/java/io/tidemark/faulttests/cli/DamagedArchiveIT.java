@@ -61,7 +61,8 @@ class DamagedArchiveIT {
         assertThat(restored.runCommand(command + " --json --uri", uri).expectError("CORRUPT_DATA").path("message")
             .asString()).contains("clicks:1");
       }
-      assertThat(restored.getClient().getAdmin().getOffsets("orders").endOffset()).isEqualTo(300);
+      assertThat(restored.getClient().getAdmin().getLostRanges("orders").ranges().getLast().fromOffset())
+          .isEqualTo(300);
     }
   }
 

@@ -55,7 +55,7 @@ class RestoredAccessIT {
     }
 
     try (var restored = new TestCluster(options)) {
-      restored.runCommand("cluster restore --reason fire --uri", uri).expectSuccess();
+      restored.runCommand("cluster restore --allow-missing --reason fire --uri", uri).expectSuccess();
       assertThat(listGrants(restored)).containsExactly("auditor *");
 
       restored.runCommand("access revoke auditor read *").expectSuccess();

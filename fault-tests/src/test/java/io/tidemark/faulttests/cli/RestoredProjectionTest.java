@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidemark.bench.cluster.DirectoryTrees;
 import io.tidemark.bench.cluster.LocalNode;
 import io.tidemark.client.AppendSession;
+import io.tidemark.client.ConsumerRegistration;
 import io.tidemark.client.LogRecord;
 import io.tidemark.client.Projection;
 import io.tidemark.client.ProjectionOptions;
@@ -22,7 +23,7 @@ import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-/** Projections on a log that was restored from offset 20 to 10, and has then grown to 30. */
+/** Projections on a log that was restored from 20 records to 10, and has then grown to 30. */
 @Tag("long")
 class RestoredProjectionTest {
   private static final String LOG_NAME = "orders";
@@ -74,14 +75,15 @@ class RestoredProjectionTest {
   private static void checkStaleStateWithoutHistory(TidemarkClient client) {
     createRunner(client, "stale", new Concatenation(Storage.WITHOUT_HISTORY, "")).runToEnd();
     appendValues(client, "n", 10);
-    var aboveSnapshot = new Concatenation(Storage.WITHOUT_HISTORY, "d".repeat(31));
-    var atSnapshot = new Concatenation(Storage.WITHOUT_HISTORY, "d".repeat(30));
+    client.getAdmin().registerConsumer(LOG_NAME, ConsumerRegistration.fromOffset("bare", 0));
+    var withoutSnapshot = new Concatenation(Storage.WITHOUT_HISTORY, "k".repeat(10) + "d");
+    var belowSnapshot = new Concatenation(Storage.WITHOUT_HISTORY, "k".repeat(10) + "d".repeat(10));
 
-    assertThatThrownBy(createRunner(client, "stale", aboveSnapshot)::runToEnd).isInstanceOfSatisfying(
+    assertThatThrownBy(createRunner(client, "bare", withoutSnapshot)::runToEnd).isInstanceOfSatisfying(
         TidemarkException.class, failure -> assertThat(failure.getCode()).isEqualTo(ErrorCode.HISTORY_DIVERGED));
-    createRunner(client, "stale", atSnapshot).runToEnd();
+    createRunner(client, "stale", belowSnapshot).runToEnd();
 
-    assertThat(atSnapshot.values).matches("k{10}n{30}");
+    assertThat(belowSnapshot.values).matches("k{10}n{30}");
   }
 
   private static ProjectionRunner createRunner(TidemarkClient client, String name, Projection projection) {
@@ -101,21 +103,24 @@ class RestoredProjectionTest {
     MEMORY, WITH_HISTORY, WITHOUT_HISTORY
   }
 
-  /** Each record's value is one character, so the length of the state is its offset. */
+  /** Each record's value is one character, so below the lost range the length of the state is its offset. */
   private static final class Concatenation implements Projection {
     private final Storage storage;
     private String values;
+    private long nextOffset;
     private String history = "";
     private Runnable afterLastRecord = () -> {};
 
     Concatenation(Storage storage, String values) {
       this.storage = storage;
       this.values = values;
+      nextOffset = values.length();
     }
 
     @Override
     public void applyRecord(LogRecord record) {
       values += new String(record.value(), UTF_8);
+      nextOffset = record.offset() + 1;
       if (values.length() == 30) {
         afterLastRecord.run();
       }
@@ -129,11 +134,12 @@ class RestoredProjectionTest {
     @Override
     public void restoreSnapshot(long offset, InputStream input) throws IOException {
       values = new String(input.readAllBytes(), UTF_8);
+      nextOffset = offset;
     }
 
     @Override
     public long getDurableOffset() {
-      return storage == Storage.MEMORY ? 0 : values.length();
+      return storage == Storage.MEMORY ? 0 : nextOffset;
     }
 
     @Override

@@ -55,6 +55,13 @@ class HistoryCheckerTest {
   }
 
   @Test
+  void allowsRestoresToLoseAcknowledgedRecords() {
+    Report report = addRestores(new ValidHistory(), 500, 900).check();
+
+    assertThat(report.getViolatedPromises()).as(report.formatText()).isEmpty();
+  }
+
+  @Test
   void failsEmptyHistory() {
     assertThat(HistoryChecker.checkHistory(new History(List.of())).getViolatedPromises())
         .containsExactly(Promise.SUFFICIENT_EVIDENCE);
@@ -81,6 +88,17 @@ class HistoryCheckerTest {
         listSnapshotViolations(), listAvailabilityViolations()).flatMap(List::stream);
   }
 
+  /** Restores one copy twice. Each of the three histories appends one record, and a reader crosses the last range. */
+  private static ValidHistory addRestores(ValidHistory history, long firstStartOffset, long secondStartOffset) {
+    return history.add(new Event.Append(createTime(2115), "b", 0, -1, 11, Outcome.ACKNOWLEDGED, END_OFFSET),
+        new Event.Restore(new Interval(2110, 2130), END_OFFSET, firstStartOffset),
+        new Event.Append(createTime(2135), "c", 0, -1, 12, Outcome.ACKNOWLEDGED, firstStartOffset),
+        new Event.Restore(new Interval(2110, 2150), END_OFFSET, secondStartOffset),
+        new Event.Append(createTime(2155), "d", 0, -1, 13, Outcome.ACKNOWLEDGED, secondStartOffset))
+        .addReader(2165, "crossing", END_OFFSET - 1, END_OFFSET)
+        .add(new Event.Read(createTime(2180), "crossing", secondStartOffset, new long[]{13}));
+  }
+
   private static List<Violation> listRecordViolations() {
     return List.of(
         new Violation(Promise.DURABILITY, "another record took an acknowledged offset",
@@ -90,6 +108,11 @@ class HistoryCheckerTest {
                 .add(new Event.Read(createTime(950), "r", 43, new long[]{getDigest(43)}))),
         new Violation(Promise.DENSE_OFFSETS, "the log has a gap",
             history -> history.addStoredRecord("b", 0, -1, END_OFFSET + 1)),
+        new Violation(Promise.UNIQUE_OFFSETS, "a second restore reused the offset of the first",
+            history -> addRestores(history, 500, 500)),
+        new Violation(Promise.UNIQUE_OFFSETS, "a reader continued inside a lost range",
+            history -> addRestores(history, 500, 900)
+                .add(new Event.ReaderOpen(createTime(2190), "stale", 1, true, 501, 501, 0))),
         new Violation(Promise.AGREEMENT, "two nodes differ at one offset",
             history -> history.add(new Event.Append(createTime(100), "b", 0, -1, 3, Outcome.UNKNOWN, -1))
                 .addRead(900, "r", 50, 3)),

@@ -55,6 +55,8 @@ final class ReplicaMetrics {
             sample -> sample.status().visibleOffset())
         .addGauge("tidemark_replica_floor_offset", "The lowest readable offset.",
             sample -> sample.status().floorOffset())
+        .addGauge("tidemark_replica_lost_ranges", "The ranges of offsets that restores have given up.",
+            sample -> sample.status().lostRanges().ranges().size())
         .addGauge("tidemark_replica_stored_bytes", "The size of the entries that this replica stores.",
             sample -> sample.status().usedBytes())
         .addGauge("tidemark_replica_term", "The election term.", sample -> sample.status().term())
@@ -62,7 +64,8 @@ final class ReplicaMetrics {
             sample -> sample.status().leaderId())
         .addGauge("tidemark_replica_recovery_remaining_records",
             "The committed records that this replica has yet to fetch or apply.",
-            sample -> (double) (sample.status().commitOffset() - sample.status().visibleOffset()));
+            sample -> (double) sample.status().lostRanges().countRecords(sample.status().visibleOffset(),
+                sample.status().commitOffset()));
     new GaugeFamilies<>(samples,
         sample -> Labels.of("log", sample.logName(), "state", JsonObject.formatEnum(sample.status().state())), sink)
         .addGauge("tidemark_replica_state", "1, with the replica's present state as a label.", _ -> 1);

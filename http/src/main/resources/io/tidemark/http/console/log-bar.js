@@ -5,6 +5,7 @@ import { matchesFilter } from './consumer-table.js';
 import { createHtml, createSvg } from './dom.js';
 import { formatCompact, formatCount, formatDuration, formatInteger, formatSize, shortenText } from './format.js';
 import { describeRole, getReplicaSeverity } from './nodes.js';
+import { countRecords } from './offsets.js';
 
 const MIN_WIDTH = 720;
 const LABEL_WIDTH = 124;
@@ -35,7 +36,7 @@ export function renderLogBar({ status, retention, consumers, snapshots, filterTe
   const left = LABEL_WIDTH + (floor > 0 ? DELETED_WIDTH : 0);
   const right = width - Math.round(0.27 * width) - PANEL_GAP;
   const getX = (offset) => (offset < floor ? (LABEL_WIDTH + left) / 2
-    : left + (right - left) * Math.min(1, (offset - floor) / (end - floor)));
+    : left + (right - left) * Math.min(1, countRecords(status, floor, offset) / Math.max(1, countRecords(status, floor, end))));
   const scale = { left, right, getX };
   return [
     createSvg('svg', { class: 'bar', width, height, role: 'img', 'aria-label': `Watermarks of ${status.name}` },
@@ -93,9 +94,12 @@ function drawRecords(status, retention, { left, right, getX }, height) {
   return createSvg('g', { id: 'records' },
     drawText(0, BAR_TOP + 24, 'row-title', 'Records'),
     drawRange(LABEL_WIDTH, right, BAR_TOP, BAR_HEIGHT, 'track'),
-    drawRange(LABEL_WIDTH, left, BAR_TOP, BAR_HEIGHT, 'deleted', `${formatCount(status.floor_offset, 'record')} deleted`),
+    drawRange(LABEL_WIDTH, left, BAR_TOP, BAR_HEIGHT, 'deleted', `${formatCount(countRecords(status, 0, status.floor_offset), 'record')} deleted`),
     drawRange(left, safeX, BAR_TOP, BAR_HEIGHT, 'releasable', `Can be cut up to offset ${formatInteger(safeLimit)}`),
     drawRange(safeX, visibleX, BAR_TOP, BAR_HEIGHT, 'pinned', `Pinned from offset ${formatInteger(safeLimit)}`),
+    status.lost_ranges.filter((range) => range.to_offset > status.floor_offset).map((range) =>
+      drawRange(getX(range.to_offset) - 2, getX(range.to_offset) + 2, BAR_TOP - 4, BAR_HEIGHT + 8, 'lost',
+        `Offsets ${formatInteger(range.from_offset)} up to ${formatInteger(range.to_offset)} are lost, by decision ${range.decision}`)),
     drawWatermark(left, 'floor-line'),
     drawText(left, height - 3, 'floor-label', `floor ${status.confirmed ? '' : '≥ '}${formatInteger(status.floor_offset)}`, 'start'),
     drawWatermark(visibleX, 'commit-line'),
@@ -192,12 +196,14 @@ function drawMagnifiedEnd(status, barRight, right, height) {
   const left = barRight + PANEL_GAP;
   const origin = status.commit_offset ?? status.visible_offset;
   const originX = left + 0.56 * (right - left);
+  const getDistance = (offset) => countRecords(status, origin, offset);
   const distances = status.replicas.filter((replica) => replica.durable_offset != null)
-    .flatMap((replica) => [replica.durable_offset, replica.visible_offset]).map((offset) => Math.abs(offset - origin));
+    .flatMap((replica) => [replica.durable_offset, replica.visible_offset]).map((offset) => Math.abs(getDistance(offset)));
   const span = 10 ** Math.ceil(Math.log10(Math.max(10, ...distances.filter((value) => value <= MAX_MAGNIFIED_RECORDS))));
   const halfWidth = right - originX - 48;
-  const getX = (offset) => Math.min(originX + halfWidth, Math.max(left + 8, originX + halfWidth * (offset - origin) / span));
-  const formatDistance = (offset) => (offset === origin ? '±0' : `${offset > origin ? '+' : '−'}${formatCompact(Math.abs(offset - origin))}`);
+  const getDistanceX = (distance) => Math.min(originX + halfWidth, Math.max(left + 8, originX + halfWidth * distance / span));
+  const getX = (offset) => getDistanceX(getDistance(offset));
+  const formatDistance = (distance) => (distance === 0 ? '±0' : `${distance > 0 ? '+' : '−'}${formatCompact(Math.abs(distance))}`);
   const highestDurable = Math.max(origin, ...status.replicas.map((replica) => replica.durable_offset));
   return createSvg('g', { id: 'magnified-end' },
     createSvg('path', { class: 'lens', d: `M${barRight},${BAR_TOP} L${left},8 V${height - 18} L${barRight},${BAR_BOTTOM} z` }),
@@ -210,8 +216,8 @@ function drawMagnifiedEnd(status, barRight, right, height) {
     drawText(originX + 6, BAR_TOP - 10, 'commit-label', status.confirmed ? 'commit' : 'commit ?'),
     drawText(getX(status.visible_offset) - 6, BAR_TOP - 10, 'commit-label', 'visible', 'end'),
     drawText(right - 8, REPLICAS_TOP - 12, 'muted', 'durable', 'end'),
-    [-span, span].map((distance) => [drawLine(getX(origin + distance), REPLICAS_TOP - 4, height - 16, 'name-line'),
-      drawText(getX(origin + distance), height - 3, 'muted', formatDistance(origin + distance), 'middle')]),
+    [-span, span].map((distance) => [drawLine(getDistanceX(distance), REPLICAS_TOP - 4, height - 16, 'name-line'),
+      drawText(getDistanceX(distance), height - 3, 'muted', formatDistance(distance), 'middle')]),
     drawText(originX, height - 3, 'muted', 'records', 'middle'),
     status.replicas.map((replica, index) => replica.durable_offset != null
       && createSvg('g', { class: `replica ${getReplicaSeverity(replica)}` },
@@ -219,5 +225,5 @@ function drawMagnifiedEnd(status, barRight, right, height) {
           + `visible ${formatInteger(replica.visible_offset)}`),
         drawRange(getX(replica.first_stored_offset), getX(replica.durable_offset), getRowY(index) + 2, 10, 'durable'),
         createSvg('path', { class: 'visible', d: `M${getX(replica.visible_offset)},${getRowY(index) + 1} l5,6 l-5,6 l-5,-6 z` }),
-        drawText(right - 8, getRowY(index) + 11, null, formatDistance(replica.durable_offset), 'end'))));
+        drawText(right - 8, getRowY(index) + 11, null, formatDistance(getDistance(replica.durable_offset)), 'end'))));
 }

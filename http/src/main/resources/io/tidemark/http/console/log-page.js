@@ -111,6 +111,7 @@ function renderSummary(logName, statusResult, retention, history) {
   const createFigure = (label, text) => createHtml('div', {}, createHtml('dt', {}, label), createHtml('dd', {}, text ?? '–'));
   // Without a majority, the replicas that answer may be behind.
   const formatOffset = (offset) => (status?.confirmed === false ? 'at least ' : '') + formatInteger(offset);
+  const formatRange = (range) => `${formatInteger(range.from_offset)} to ${formatInteger(range.to_offset)}`;
   return [createLogTitle(logName), createLogTabs(logName, 'Overview'),
     createHtml('div', { class: 'inline' }, statusResult.error && createBadge('not current', 'critical'),
       status && createHealthBadges(status, retention, history)),
@@ -118,6 +119,7 @@ function renderSummary(logName, statusResult, retention, history) {
       createFigure('Leader', status && (status.leader_id ? `node ${status.leader_id}, term ${status.term}` : 'none')),
       createFigure('Appending', retention && `${formatSize(retention.append_bytes_per_second)}/s`),
       createFigure('Floor', formatOffset(status?.floor_offset)),
+      statusResult.value.lost_ranges.length > 0 && createFigure('Last lost range', formatRange(statusResult.value.lost_ranges.at(-1))),
       createFigure('Visible', formatOffset(status?.visible_offset)),
       createFigure('Commit', formatInteger(status?.commit_offset)))];
 }

@@ -4,6 +4,7 @@ import { ApiError, convertError, fetchJson, streamLines } from './api.js';
 import { createBadge, createHtml, createNote, createTable, updateChildren } from './dom.js';
 import { formatCount, formatInteger, formatTimestamp } from './format.js';
 import { createLogTabs, createLogTitle, formatListUrl, formatQuery, formatRecordsUrl } from './links.js';
+import { subtractRecords } from './offsets.js';
 
 const PAGE_SIZE = 50;
 const PREVIEW_LENGTH = 300;
@@ -60,7 +61,7 @@ async function readPage(logName, parameters, signal, form, tableBody, pager) {
   const path = `logs/${encodeURIComponent(logName)}`;
   const status = await fetchStatus(path, signal);
   if (!status) form.elements.from.placeholder = 'oldest';
-  const getPageStart = (endOffset) => Math.max(status.floor_offset, endOffset - PAGE_SIZE);
+  const getPageStart = (endOffset) => Math.max(status.floor_offset, subtractRecords(status, endOffset, PAGE_SIZE));
   const [key, local] = ['key', 'local'].map((name) => parameters.get(name) ?? '');
   // Offsets and times may be pasted as the console shows them: with commas, and in UTC without a zone.
   const fromTime = (parameters.get('from_time') ?? '').trim().replace(/(^[\d-]+[T ][\d:.]+)( UTC)?$/, '$1Z');

@@ -114,7 +114,7 @@ public final class BatchScan implements NativeChannel.Receiver {
     ByteBuf batch = bytes.readSlice(RecordBatches.getSize(bytes, bytes.readerIndex()));
     visitedBytes += batch.readableBytes();
     try {
-      if (visitor.visitBatch(batch, nextOffset, chunk.leaderEpochId())) {
+      if (RecordBatches.isGap(batch, 0) || visitor.visitBatch(batch, nextOffset, chunk.leaderEpochId())) {
         nextOffset = RecordBatches.getEndOffset(batch, 0);
       } else {
         finishScan(Response.DONE);

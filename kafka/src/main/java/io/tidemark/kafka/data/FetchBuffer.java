@@ -4,14 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.kafka.access.NativeChannel;
-import io.tidemark.protocol.message.ConsumerResponse;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
-import io.tidemark.protocol.model.KafkaReadSuspension;
-import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.record.RecordBatchBuilder;
 import io.tidemark.protocol.record.RecordBatches;
 import io.tidemark.server.runtime.DecompressionScheduler;
 import java.util.ArrayDeque;
@@ -30,7 +28,6 @@ final class FetchBuffer implements NativeChannel.Receiver {
   private final NativeChannel channel;
   private final Runnable onChanged;
   private final Response.LogLocation log;
-  private final RestoredPositions restoredPositions;
   private final long streamId;
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
   private int creditBytes;
@@ -46,14 +43,11 @@ final class FetchBuffer implements NativeChannel.Receiver {
   /** Whether the credit has run out since the reader last caught up. No message then reports the visible offset. */
   private boolean mayLag;
   private boolean refreshing;
-  /** Hides the subscription's state until the log has said whether it is suspended. */
-  private boolean isVerifyingStart;
-  /** That of the log, if it has admitted this buffer's start. */
-  private @Nullable KafkaReadSuspension suspension;
+  /** The end of the last lost range that was dropped. The client stays at its start until it gets a batch. */
+  private long gapEndOffset;
 
   FetchBuffer(NativeChannel channel, Response.LogLocation log, long fromOffset, int creditBytes,
-      RestoredPositions restoredPositions, Runnable onChanged) {
-    this.restoredPositions = restoredPositions;
+      Runnable onChanged) {
     this.channel = channel;
     this.onChanged = onChanged;
     this.creditBytes = creditBytes;
@@ -69,9 +63,6 @@ final class FetchBuffer implements NativeChannel.Receiver {
       case ReadResponse.Subscribed subscribed -> {
         visibleOffset = subscribed.endOffset();
         unverifiedEndOffset = hasFormat1Origin(subscribed) ? subscribed.endOffset() : 0;
-        if (subscribed.version().flatMap(LogVersion::restoredEndOffset).isPresent()) {
-          verifyStart();
-        }
       }
       case ReadResponse.Records records -> visibleOffset = Math.max(visibleOffset, records.visibleOffset());
       default -> failure = (Failure) response;
@@ -90,29 +81,6 @@ final class FetchBuffer implements NativeChannel.Receiver {
     return Stream
         .concat(Stream.of(log.logId()), subscribed.version().stream().flatMap(it -> it.formerLogIds().stream()))
         .anyMatch(logId -> LogDescriptor.getCreationVersion(logId) == logId);
-  }
-
-  private void verifyStart() {
-    isVerifyingStart = true;
-    channel.submitRequest(new LogRequest.Inspect(log.logId(), new Query.FindStart("")), Unpooled.EMPTY_BUFFER)
-        .thenAccept(response -> {
-          isVerifyingStart = false;
-          KafkaReadSuspension found =
-              response instanceof ConsumerResponse.StartPoint start ? start.kafkaReadSuspension().orElse(null) : null;
-          Response outcome = found == null ? response : restoredPositions.checkOffset(log, found, nextOffset);
-          if (outcome instanceof Failure refusal) {
-            failure = refusal;
-            close();
-          } else {
-            suspension = found;
-          }
-          onChanged.run();
-        });
-  }
-
-  /** Returns whether another connection would be refused at this buffer's position. */
-  boolean isBoundToConnection() {
-    return suspension != null && nextOffset > suspension.restoredEndOffset();
   }
 
   /**
@@ -150,11 +118,11 @@ final class FetchBuffer implements NativeChannel.Receiver {
 
   /** Returns the replica's visible offset, or -1 until the subscription has passed its barrier. */
   long getVisibleOffset() {
-    return isVerifyingStart ? -1 : visibleOffset;
+    return visibleOffset;
   }
 
   long getBufferedBytes() {
-    return isVerifyingStart ? 0 : bufferedBytes;
+    return bufferedBytes;
   }
 
   /** Returns whether the credit, and not the log, has limited the latest fetches. */
@@ -201,15 +169,20 @@ final class FetchBuffer implements NativeChannel.Receiver {
    * that Kafka clients cannot decompress is returned alone and uncompressed, and may then exceed {@code maxBytes}.
    */
   List<ByteBuf> takeBatches(long maxBytes, boolean mustProgress) {
+    if (chunks.isEmpty() && gapEndOffset > nextOffset && gapEndOffset >= visibleOffset) {
+      return List.of(takeEmptyBatch());
+    }
+    dropLeadingGaps();
     List<ByteBuf> taken = new ArrayList<>();
     int takenBytes = 0;
     long startNanos = channel.getEventLoop().getNanoTime();
-    while (!chunks.isEmpty() && !isVerifyingStart) {
+    while (!chunks.isEmpty()) {
       ByteBuf chunk = chunks.getFirst();
       int endIndex = chunk.readerIndex();
       while (endIndex < chunk.writerIndex()) {
         int size = RecordBatches.getSize(chunk, endIndex);
-        if (takenBytes + size > maxBytes && !(mustProgress && takenBytes == 0)) {
+        if (takenBytes + size > maxBytes && !(mustProgress && takenBytes == 0)
+            || RecordBatches.isGap(chunk, endIndex)) {
           break;
         }
         if (nextOffset < unverifiedEndOffset) {
@@ -219,7 +192,7 @@ final class FetchBuffer implements NativeChannel.Receiver {
             break;
           }
           if (converted.isPresent()) {
-            dropFirstBatch(size);
+            nextOffset = dropFirstBatch();
             return List.of(converted.get());
           }
         }
@@ -242,20 +215,40 @@ final class FetchBuffer implements NativeChannel.Receiver {
     return taken;
   }
 
-  private void dropFirstBatch(int sizeBytes) {
+  /** Clients cross a lost range as they cross compacted offsets, by the base offset of the next batch. */
+  private void dropLeadingGaps() {
+    while (!chunks.isEmpty() && RecordBatches.isGap(chunks.getFirst(), chunks.getFirst().readerIndex())) {
+      gapEndOffset = dropFirstBatch();
+    }
+  }
+
+  /**
+   * Moves the client to the end of a lost range that no record follows, which Kafka Streams awaits before it runs.
+   * kafkajs ignores the batch and fetches again, so it is sent only by a fetch that has waited for records.
+   */
+  private ByteBuf takeEmptyBatch() {
+    var builder = new RecordBatchBuilder(Unpooled.buffer(RecordBatches.HEADER_BYTES));
+    builder.skipOffsetsBelow(1);
+    ByteBuf batch = builder.finishBatch();
+    RecordBatches.setBaseOffset(batch, 0, gapEndOffset - 1);
+    nextOffset = gapEndOffset;
+    return batch;
+  }
+
+  /** Returns the end offset of the dropped batch. */
+  private long dropFirstBatch() {
     ByteBuf chunk = chunks.getFirst();
-    nextOffset = RecordBatches.getEndOffset(chunk, chunk.readerIndex());
+    long endOffset = RecordBatches.getEndOffset(chunk, chunk.readerIndex());
+    int sizeBytes = RecordBatches.getSize(chunk, chunk.readerIndex());
     if (!chunk.skipBytes(sizeBytes).isReadable()) {
       chunks.removeFirst().release();
     }
     bufferedBytes -= sizeBytes;
     channel.addCredit(streamId, sizeBytes);
+    return endOffset;
   }
 
   void close() {
-    if (suspension != null) {
-      restoredPositions.recordPosition(log.logId(), suspension, nextOffset);
-    }
     channel.closeStream(streamId);
     chunks.forEach(ByteBuf::release);
     chunks.clear();

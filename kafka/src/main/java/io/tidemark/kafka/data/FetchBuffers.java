@@ -27,7 +27,6 @@ final class FetchBuffers {
   private final NodeResources resources;
   private final BooleanSupplier hasReadQuota;
   private final Runnable onChanged;
-  private final RestoredPositions restoredPositions = new RestoredPositions();
   private final Map<Long, FetchBuffer> buffersByLogId = new HashMap<>();
   /** The buffers of the open fetch. */
   private final List<FetchBuffer> awaitedBuffers = new ArrayList<>();
@@ -52,8 +51,7 @@ final class FetchBuffers {
       closeBuffer(logId);
       // Twice the size of a fetch, so that the next one is read while the client processes this one.
       long creditBytes = Math.min(2L * maxBytes, MAX_RESPONSE_BYTES / request.partitions().size());
-      buffer = new FetchBuffer(channel, log, offset, (int) Math.max(creditBytes, MIN_CREDIT_BYTES), restoredPositions,
-          onChanged);
+      buffer = new FetchBuffer(channel, log, offset, (int) Math.max(creditBytes, MIN_CREDIT_BYTES), onChanged);
       buffersByLogId.put(logId, buffer);
     }
     if (buffer.hasBacklog()) {

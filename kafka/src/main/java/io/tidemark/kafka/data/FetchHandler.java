@@ -186,8 +186,7 @@ public final class FetchHandler {
       Failure failure = source.getFailure();
       // The client repeats a fetch at a stale position at once, so that one waits like an empty fetch.
       if (failure == null ? router.hasReplica(source.logId())
-          : failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && failure.code() != ErrorCode.HISTORY_DIVERGED
-              && failure.code() != RestoredPositions.SUSPENDED) {
+          : failure.code() != ErrorCode.OFFSET_OUT_OF_RANGE && failure.code() != ErrorCode.HISTORY_DIVERGED) {
         return true;
       }
     }
@@ -215,8 +214,7 @@ public final class FetchHandler {
           List.of());
     }
     FetchBuffer buffer = Objects.requireNonNull(source.buffer());
-    int preferredId = router.takeReplica(source.logId());
-    int replicaId = buffer.isBoundToConnection() ? RackRouter.NO_REPLICA : preferredId;
+    int replicaId = router.takeReplica(source.logId());
     if (replicaId != RackRouter.NO_REPLICA) {
       buffers.closeBuffer(source.logId());
     }

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where one connection reads each topic. A fetch names only a topic and an offset, so this is what shows that the
- * offset is stale: it belongs to a deleted log, or to records that a restore has discarded. Used on the connection's
+ * offset is stale: it belongs to a deleted log, or to a restore that looked like a power loss. Used on the connection's
  * loop.
  */
 final class FetchPositions {
@@ -26,8 +26,8 @@ final class FetchPositions {
 
   private record Stale(long offset, long sinceNanos, Failure failure, boolean hasMoved) implements Position {}
 
-  /** Unlike a stale position, it is checked with the log again at each fetch. */
-  private record Suspended(long sinceNanos) implements Position {}
+  /** A position inside a lost range. The log refuses it at each fetch, so only the grace period is kept. */
+  private record Lost(long sinceNanos) implements Position {}
 
   private final SequencedMap<String, Position> positions = new LinkedHashMap<>();
   private final LongSupplier nanoClock;
@@ -65,8 +65,8 @@ final class FetchPositions {
       markStale(topic, offset, false, "was beyond the end of the log, which may have been restored or created again");
     } else if (failure.code() == ErrorCode.UNKNOWN_LOG) {
       recordDeletion(topic, offset);
-    } else if (failure.code() == RestoredPositions.SUSPENDED && !(positions.get(topic) instanceof Suspended)) {
-      putPosition(topic, new Suspended(nanoClock.getAsLong()));
+    } else if (failure.lostPosition().isPresent() && !(positions.get(topic) instanceof Lost)) {
+      putPosition(topic, new Lost(nanoClock.getAsLong()));
     }
   }
 
@@ -74,7 +74,7 @@ final class FetchPositions {
   boolean isInGracePeriod(String topic) {
     return switch (positions.get(topic)) {
       case Stale stale -> nanoClock.getAsLong() - stale.sinceNanos() < GRACE_PERIOD.toNanos();
-      case Suspended suspended -> nanoClock.getAsLong() - suspended.sinceNanos() < GRACE_PERIOD.toNanos();
+      case Lost lost -> nanoClock.getAsLong() - lost.sinceNanos() < GRACE_PERIOD.toNanos();
       case null, default -> false;
     };
   }

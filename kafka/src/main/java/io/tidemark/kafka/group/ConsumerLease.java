@@ -13,7 +13,6 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.KafkaCommit;
-import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.transport.EventLoop;
 import java.util.Optional;
@@ -49,7 +48,7 @@ final class ConsumerLease {
   private long endOffset = -1;
   private long endQueryNanos;
   private boolean hasRewound;
-  /** False once the consumer was found to have no pending rewind or restore. Another one would end this lease. */
+  /** False once the consumer was found to have no pending rewind. Another one would end this lease. */
   private boolean mayBeSuspended = true;
   private boolean mayHaveNewEpoch;
   private boolean isUnavailable;
@@ -231,23 +230,19 @@ final class ConsumerLease {
       long checkpointOffset = start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset());
       boolean isResumable = start.consumer().flatMap(ConsumerInfo::kafkaSuspension).isPresent();
       boolean isRewound = isResumable && checkpointOffset < start.rewindEndOffset();
-      mayBeSuspended = isRewound || start.kafkaReadSuspension().isPresent();
-      Optional<KafkaReadSuspension> restore =
-          start.kafkaReadSuspension().filter(found -> offset > found.restoredEndOffset());
-      if (offset <= checkpointOffset || restore.isEmpty() && !(isRewound && mayPrecedeRewind(member, offset, start))) {
+      mayBeSuspended = isRewound;
+      if (offset <= checkpointOffset || !isRewound || !mayPrecedeRewind(member, offset, start)) {
         return CompletableFuture.completedFuture(Response.DONE);
       }
       if (member.mayRetryOldCommit) {
         return CompletableFuture.completedFuture(CommitRetries.REFUSAL);
       }
-      ErrorCode code = restore.isEmpty() ? ErrorCode.CONDITION_FAILED : ErrorCode.HISTORY_DIVERGED;
-      Response refusal = Failure.of(code, isResumable
-          ? "consumer '" + name + "' of log '" + location.name() + "' was rewound or restored, and the member may have "
+      Response refusal = Failure.of(ErrorCode.CONDITION_FAILED,
+          "consumer '" + name + "' of log '" + location.name() + "' was rewound or restored, and the member may have "
               + "reached offset " + offset + " before that; stop the group's members, then run '"
-              + KafkaSuspension.formatResumeCommand(location.name(), name) + "'"
-          : restore.orElseThrow().formatRefusal(location.name(), offset));
+              + KafkaSuspension.formatResumeCommand(location.name(), name) + "'");
       // Automatic commits hide the refusal. A consumer with a shared epoch is listed as awaiting its resumption.
-      return isResumable && !start.epochUse().isShared()
+      return !start.epochUse().isShared()
           ? commitCommand(caller, new ConsumerCommand.ReopenConsumer(name, epoch, checkpointOffset, true))
               .thenApply(response -> mayHaveNewEpoch ? response : refusal)
           : CompletableFuture.completedFuture(refusal);

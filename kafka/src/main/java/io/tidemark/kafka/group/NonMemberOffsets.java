@@ -12,7 +12,6 @@ import io.tidemark.protocol.message.Query;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.model.ConsumerInfo;
 import io.tidemark.protocol.model.KafkaCommit;
-import io.tidemark.protocol.model.KafkaReadSuspension;
 import io.tidemark.protocol.model.KafkaSuspension;
 import io.tidemark.transport.EventLoop;
 import java.util.Optional;
@@ -97,11 +96,6 @@ record NonMemberOffsets(Caller caller, Response.LogLocation location, String nam
   private Response verifyOffset(ConsumerResponse.StartPoint start, long offset) {
     if (offset == start.consumer().map(ConsumerInfo::checkpointOffset).orElse(start.firstOffset())) {
       return start;
-    }
-    Optional<KafkaReadSuspension> suspension =
-        start.kafkaReadSuspension().filter(found -> offset > found.restoredEndOffset());
-    if (suspension.isPresent()) {
-      return Failure.of(ErrorCode.HISTORY_DIVERGED, suspension.get().formatRefusal(location.name(), offset));
     }
     // The log turns these states into a suspension when it gets format 3.
     if (caller.getClusterFormat() < FormatVersion.V3

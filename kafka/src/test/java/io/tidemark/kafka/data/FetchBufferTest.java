@@ -22,7 +22,7 @@ class FetchBufferTest {
   @Test
   void convertsOnlyTheUnportableBatchesThatALogOfFormat1HadAtTheSubscription() {
     var buffer = new FetchBuffer(IdleChannels.openChannel(),
-        new Response.LogLocation(1, "orders", List.of(), 0, List.of(), 0), 0, MAX_BYTES, new RestoredPositions(),
+        new Response.LogLocation(1, "orders", List.of(), 0, List.of(), 0), 0, MAX_BYTES,
         () -> {});
     ByteBuf portable = createGzipBatch(0, 0);
     ByteBuf unchecked = createGzipBatch(2, 3);

@@ -47,7 +47,7 @@ public sealed interface ConsumerResponse extends Response {
    * @param firstOffset the offset at which the log was created
    * @param kafkaMetadata {@link KafkaCommit#metadata}, if a Kafka client has set the checkpoint
    * @param rewindEndOffset the end of the log at the consumer's last rewind, until its checkpoint reaches that; or 0
-   * @param kafkaReadSuspension that of the log, unless the consumer has been resumed since the restore
+   * @param kafkaReadSuspension the last restore of the metadata log, or of another log before format 5
    * @param changes absent before the cluster has format 4
    */
   @WireTag(96)

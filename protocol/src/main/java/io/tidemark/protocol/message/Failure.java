@@ -2,6 +2,7 @@ package io.tidemark.protocol.message;
 
 import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.codec.WireTag;
+import io.tidemark.protocol.model.LostPosition;
 import io.tidemark.protocol.model.MissingRange;
 import io.tidemark.protocol.record.CodecUnavailableException;
 import java.util.Optional;
@@ -17,22 +18,30 @@ import java.util.Optional;
  * @param conclusive whether every attempt of the command gets this answer, so that none can still take effect. With
  *        {@link ErrorCode#OUTCOME_UNKNOWN}, the command is older than what its log remembers
  * @param waitsForArchive whether the cause is an unavailable archive, and not the cluster
+ * @param lostPosition present with {@link ErrorCode#HISTORY_DIVERGED} if the offset is inside a lost range
  */
 @WireTag(100)
 public record Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange,
-    long unconfirmedVersion, boolean conclusive, boolean waitsForArchive) implements Response {
+    long unconfirmedVersion, boolean conclusive, boolean waitsForArchive,
+    Optional<LostPosition> lostPosition) implements Response {
   /** Creates a failure that does not depend on an unconfirmed copy of the metadata log. */
   public Failure(ErrorCode code, String message, int leaderId, Optional<MissingRange> missingRange) {
-    this(code, message, leaderId, missingRange, 0, false, false);
+    this(code, message, leaderId, missingRange, 0, false, false, Optional.empty());
   }
   /** Creates a failure without details. */
   public static Failure of(ErrorCode code, String message) {
     return new Failure(code, message, 0, Optional.empty());
   }
 
+  /** Creates the refusal of an offset inside a lost range. */
+  public static Failure ofLostPosition(String message, LostPosition position) {
+    return new Failure(ErrorCode.HISTORY_DIVERGED, message, 0, Optional.empty(), 0, false, false,
+        Optional.of(position));
+  }
+
   /** Returns this failure as the answer of a node that could not confirm its copy of the metadata log. */
   public Failure withUnconfirmedVersion(long version) {
-    return new Failure(code, message, leaderId, missingRange, version, conclusive, waitsForArchive);
+    return new Failure(code, message, leaderId, missingRange, version, conclusive, waitsForArchive, lostPosition);
   }
 
   /** Returns whether a node with a current copy of the metadata log may answer otherwise. */
@@ -42,17 +51,17 @@ public record Failure(ErrorCode code, String message, int leaderId, Optional<Mis
 
   /** Returns this failure as the answer to every attempt of its command. */
   public Failure toConclusive() {
-    return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, true, waitsForArchive);
+    return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, true, waitsForArchive, lostPosition);
   }
 
   /** Returns a failure with the same cause, and without the details that belong to the present code. */
   public Failure withCode(ErrorCode newCode) {
-    return new Failure(newCode, message, 0, Optional.empty(), 0, false, waitsForArchive);
+    return new Failure(newCode, message, 0, Optional.empty(), 0, false, waitsForArchive, Optional.empty());
   }
 
   /** Returns this failure as one that lasts until an archive is available. */
   public Failure toArchiveWait() {
-    return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, conclusive, true);
+    return new Failure(code, message, leaderId, missingRange, unconfirmedVersion, conclusive, true, lostPosition);
   }
 
   /** Returns whether the command was not applied because an earlier attempt of it could no longer be recognized. */

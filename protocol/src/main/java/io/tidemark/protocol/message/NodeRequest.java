@@ -127,7 +127,7 @@ public sealed interface NodeRequest extends Message {
 
   /**
    * Has the next log of {@code name} start at or above {@code endOffset}, as after a deletion. Repeating it changes
-   * nothing. Needs format 4. Answered with {@link Response.Done}.
+   * nothing. Needs format 4. Answered with the {@link Response.Offsets} that such a log would have.
    */
   @WireTag(234)
   record ReserveOffsets(String name, long endOffset) implements NodeRequest {}

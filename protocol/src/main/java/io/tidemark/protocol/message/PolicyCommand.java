@@ -25,8 +25,8 @@ public sealed interface PolicyCommand extends Command.RetentionCommand {
   record RecordTrustedDisk(int nodeId, String reason) implements PolicyCommand {}
 
   /**
-   * Ends the {@link KafkaReadSuspension} with {@code suspensionId}, and is refused if the log has another. Needs format
-   * 4. Answered with {@link Response.Done}.
+   * Ends the {@link KafkaReadSuspension} with {@code suspensionId}, and is refused if the log has another. Only release
+   * 0.4.0 sends it. Answered with {@link Response.Done}.
    */
   @WireTag(148)
   record ResumeKafkaReads(long suspensionId) implements PolicyCommand {}

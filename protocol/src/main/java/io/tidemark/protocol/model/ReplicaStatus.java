@@ -19,7 +19,8 @@ import java.util.Optional;
 public record ReplicaStatus(int nodeId, long nonce, State state, long term, int leaderId, long durableOffset,
     long commitOffset, long visibleOffset, long floorOffset, long firstStoredOffset, long usedBytes,
     String waitingFor, MembershipStatus membership, Optional<LogPosition> lastPosition, long durableIndex,
-    long commitIndex, List<Integer> silentFollowerIds, Optional<Long> archivedOffset, long localFloorOffset) {
+    long commitIndex, List<Integer> silentFollowerIds, Optional<Long> archivedOffset, long localFloorOffset,
+    LostRanges lostRanges) {
   /**
    * Orders reports by how current their membership is. A disk without a proof may be of a discarded history, whose
    * memberships can have any position, so its report is below that of every active replica or leader.
@@ -35,7 +36,7 @@ public record ReplicaStatus(int nodeId, long nonce, State state, long term, int 
       String waitingFor, MembershipStatus membership) {
     this(nodeId, nonce, state, term, leaderId, durableOffset, commitOffset, visibleOffset, floorOffset,
         firstStoredOffset, usedBytes, waitingFor, membership, Optional.empty(), 0, 0, List.of(), Optional.empty(),
-        floorOffset);
+        floorOffset, LostRanges.NONE);
   }
 
   /** Whether a replica counts toward quorums. */

@@ -69,7 +69,7 @@ public final class RecordBatchBuilder {
     return buffer.writerIndex() - startIndex;
   }
 
-  /** Completes the header and returns the buffer. The batch must cover at least one offset. */
+  /** Completes the header and returns the buffer. A batch that covers no offset is a gap batch. */
   public ByteBuf finishBatch() {
     buffer.setInt(startIndex + RecordBatches.LAST_OFFSET_DELTA_INDEX, offsetCount - 1);
     buffer.setLong(startIndex + RecordBatches.BASE_TIMESTAMP_INDEX, baseTimestamp);

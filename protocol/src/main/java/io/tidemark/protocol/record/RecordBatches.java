@@ -53,7 +53,34 @@ public final class RecordBatches {
 
   /** Returns the end of the offsets that the batch covers. A filtered batch lacks the records of some. */
   public static long getEndOffset(ByteBuf buffer, int index) {
-    return getBaseOffset(buffer, index) + buffer.getInt(index + LAST_OFFSET_DELTA_INDEX) + 1;
+    return isGap(buffer, index) ? buffer.getLong(index + BASE_TIMESTAMP_INDEX)
+        : getBaseOffset(buffer, index) + buffer.getInt(index + LAST_OFFSET_DELTA_INDEX) + 1;
+  }
+
+  /** Returns whether the batch stands for a lost range. It has no records, and no producer can append one. */
+  public static boolean isGap(ByteBuf buffer, int index) {
+    return buffer.getInt(index + LAST_OFFSET_DELTA_INDEX) == -1;
+  }
+
+  /** Writes a gap batch. Its end does not fit the field for the last offset, so the base timestamp holds it. */
+  public static ByteBuf writeGap(ByteBuf output, long fromOffset, long toOffset) {
+    int index = output.writerIndex();
+    var builder = new RecordBatchBuilder(output);
+    builder.setBaseTimestamp(toOffset);
+    setBaseOffset(builder.finishBatch(), index, fromOffset);
+    return output;
+  }
+
+  /** Returns how many of the offsets from {@code fromOffset} up to {@code toOffset} are in the readable gap batches. */
+  public static long countGapOffsets(ByteBuf batches, long fromOffset, long toOffset) {
+    long count = 0;
+    for (int index = batches.readerIndex(); index < batches.writerIndex(); index += getSize(batches, index)) {
+      if (isGap(batches, index)) {
+        count += Math.max(0,
+            Math.min(toOffset, getEndOffset(batches, index)) - Math.max(fromOffset, getBaseOffset(batches, index)));
+      }
+    }
+    return count;
   }
 
   /** Returns whether the batch at the reader index, which may be invalid, claims to be compressed. */

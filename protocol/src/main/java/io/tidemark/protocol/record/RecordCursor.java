@@ -193,7 +193,8 @@ public final class RecordCursor {
     baseTimestamp = batches.getLong(start + RecordBatches.BASE_TIMESTAMP_INDEX);
     recordCount = batches.getInt(start + RecordBatches.RECORD_COUNT_INDEX);
     offsetCount = batches.getInt(start + RecordBatches.LAST_OFFSET_DELTA_INDEX) + 1;
-    checkFormat(offsetCount > 0 && recordCount >= 0, "the batch is empty");
+    checkFormat(recordCount >= 0 && (offsetCount > 0 || offsetCount == 0 && recordCount == 0),
+        "its offset or record count is invalid");
     offsetDelta = -1;
     nextRecordIndex = 0;
     nextBatchIndex = start + (int) size;

@@ -349,7 +349,8 @@ public final class Catalog {
     }
   }
 
-  private long chooseFirstOffset(String name, Optional<Long> requestedOffset) {
+  /** Returns the offset at which a new log of {@code name} starts. */
+  public long chooseFirstOffset(String name, Optional<Long> requestedOffset) {
     return formatVersion < FormatVersion.V3
         ? 0
         : requestedOffset.orElse(endOffsetsByName.getOrDefault(name, forgottenEndOffset));

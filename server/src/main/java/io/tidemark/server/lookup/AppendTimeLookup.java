@@ -92,13 +92,14 @@ public final class AppendTimeLookup {
       return;
     }
     ClockSteps.Step step = steps.get(stepCount - 1);
-    readBatchTimes(step.offset() - 1, previous -> readTimesAfter(step, next -> {
-      if (isCorrection(step, previous, next)) {
-        searchAfterSteps(stepCount);
-      } else {
-        findLastCorrection(stepCount - 1);
-      }
-    }));
+    readBatchTimes(replica.getRetention().getLostRanges().findPreviousEndOffset(step.offset()) - 1,
+        previous -> readTimesAfter(step, next -> {
+          if (isCorrection(step, previous, next)) {
+            searchAfterSteps(stepCount);
+          } else {
+            findLastCorrection(stepCount - 1);
+          }
+        }));
   }
 
   /** Returns whether the records before {@code step} are older than the requested time, whatever their entries say. */
@@ -126,8 +127,9 @@ public final class AppendTimeLookup {
     });
   }
 
-  /** Calls back with the times of the batch that holds {@code offset}; empty if that is not stored. */
-  private void readBatchTimes(long offset, Consumer<Optional<BatchTimes>> onRead) {
+  /** Calls back with the times of the first batch from {@code fromOffset}; empty if that is not stored. */
+  private void readBatchTimes(long fromOffset, Consumer<Optional<BatchTimes>> onRead) {
+    long offset = replica.getRetention().getLostRanges().findNextOffset(fromOffset);
     if (offset >= visible.getEndOffset()) {
       onRead.accept(Optional.empty());
     } else if (offset < storedStart.getEndOffset()) {

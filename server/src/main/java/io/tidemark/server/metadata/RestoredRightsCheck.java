@@ -68,7 +68,7 @@ final class RestoredRightsCheck {
         : CompletableFuture.completedFuture(null);
   }
 
-  /** Every log records its last restore for Kafka readers, and nothing ends that record in the metadata log. */
+  /** The metadata log keeps the mark of its last restore for good. */
   private CompletableFuture<?> queryRestore() {
     int queriedHistoryCount = historyCount;
     return client.queryLog(metadataLog.getLocation(), new Query.FindStart(""), TIMEOUT).thenAccept(response -> {

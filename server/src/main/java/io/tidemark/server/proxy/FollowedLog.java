@@ -195,11 +195,14 @@ final class FollowedLog implements RecordSource {
     return Math.max(tracker.getReceivedOffset(), barrierEndOffset);
   }
 
+  /** Returns the number of committed records at or above {@code offset}, as far as the proxy knows of them. */
+  long countRecordsFrom(long offset) {
+    return tracker.getState().version().lostRanges().countRecords(offset, Math.max(offset, lagMonitor.getEndOffset()));
+  }
+
   @Override
   public LogVersion getVersion() {
-    LogVersion version = tracker.getState().version();
-    return new LogVersion(findLeaderEpochId(getVisibleOffset()), version.settingsEpoch(), version.restoredEndOffset(),
-        version.formerLogIds());
+    return tracker.getState().version().withEndLeaderEpochId(findLeaderEpochId(getVisibleOffset()));
   }
 
   @Override
@@ -238,8 +241,9 @@ final class FollowedLog implements RecordSource {
   @Override
   public Optional<Failure> checkRead(long offset, String consumerName) {
     return offset < getFloor().offset() || tracker.getState().evictedConsumerNames().contains(consumerName)
-        ? Optional.of(createUnavailableFailure())
-        : Optional.empty();
+        || tracker.getState().version().lostRanges().findRange(offset).isPresent()
+            ? Optional.of(createUnavailableFailure())
+            : Optional.empty();
   }
 
   @Override
@@ -327,7 +331,8 @@ final class FollowedLog implements RecordSource {
   }
 
   private static boolean concernsReader(Failure failure) {
-    return failure.missingRange().isPresent() || failure.code() == ErrorCode.UNKNOWN_LOG;
+    return failure.missingRange().isPresent() || failure.lostPosition().isPresent()
+        || failure.code() == ErrorCode.UNKNOWN_LOG;
   }
 
   private void fetchRecord(long offset, Consumer<Boolean> onDone) {

@@ -126,7 +126,7 @@ final class FollowedLogs {
     for (FollowedLog log : logs.values()) {
       String logName = Partitions.getLogName(log.getLocation().name());
       log.listReaders().stream().collect(Collectors.groupingBy(FanOut.ReaderPosition::consumerName, TreeMap::new,
-          Collectors.summarizingLong(reader -> Math.max(0, log.getLagMonitor().getEndOffset() - reader.nextOffset()))))
+          Collectors.summarizingLong(reader -> log.countRecordsFrom(reader.nextOffset()))))
           .forEach((consumerName, lags) -> readers.merge(List.of(logName, consumerName),
               new ProxyInfo.ReaderLag(logName, consumerName, (int) lags.getCount(), lags.getMax()),
               (first, second) -> new ProxyInfo.ReaderLag(logName, consumerName,

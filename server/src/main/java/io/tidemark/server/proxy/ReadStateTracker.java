@@ -10,6 +10,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.server.read.RecordSource;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -39,7 +40,7 @@ final class ReadStateTracker {
   private final List<Barrier> queuedBarriers = new ArrayList<>();
   private final List<Barrier> answeredBarriers = new ArrayList<>();
   private ReadResponse.@Nullable ReadState state;
-  private LeaderEpochIndex history = new LeaderEpochIndex(List.of(), Optional.empty());
+  private LeaderEpochIndex history = new LeaderEpochIndex(List.of(), Optional.empty(), LostRanges.NONE);
   /** When {@code state} arrived. */
   private long stateNanos;
   /** When the latest query was sent. */
@@ -188,7 +189,8 @@ final class ReadStateTracker {
   private void applyState(ReadResponse.ReadState answer, long heldOffset, long heldLeaderEpochId) {
     boolean isFirst = state == null;
     state = answer;
-    history = new LeaderEpochIndex(answer.leaderEpochs(), answer.version().restoredEndOffset());
+    history = new LeaderEpochIndex(answer.leaderEpochs(), answer.version().restoredEndOffset(),
+        answer.version().lostRanges());
     if (isFirst) {
       receivedOffset = answer.endOffset();
       receivedLeaderEpochId = answer.version().endLeaderEpochId();

@@ -72,6 +72,13 @@ final class BatchFilter {
       RecordCursor cursor = new RecordCursor(view);
       for (int index = input.readerIndex(); index < input.writerIndex(); index += RecordBatches.getSize(input, index)) {
         int size = RecordBatches.getSize(input, index);
+        if (RecordBatches.isGap(input, index)) {
+          finishBatch(builder, scannedOffset, compression).writeBytes(input, index, size);
+          scannedOffset = RecordBatches.getEndOffset(input, index);
+          nextOffset = scannedOffset;
+          builder = new RecordBatchBuilder(output);
+          continue;
+        }
         if (RecordBatches.getCompression(input, index) == Compression.NONE) {
           cursor.reset(view.limit(index + size).position(index));
         } else {
@@ -108,6 +115,10 @@ final class BatchFilter {
     builder.skipOffsetsBelow(Math.toIntExact(endOffset - nextOffset));
     ByteBuf output = builder.finishBatch();
     int startIndex = output.writerIndex() - builder.getSize();
+    if (endOffset == nextOffset) {
+      // Next to a gap batch, no offset may have been scanned.
+      return output.writerIndex(startIndex);
+    }
     RecordBatches.setBaseOffset(output, startIndex, nextOffset);
     if (compression != Compression.NONE && builder.getSize() > 2 * MAX_BATCH_BYTES) {
       acquirePermit();

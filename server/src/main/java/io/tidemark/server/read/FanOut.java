@@ -220,6 +220,9 @@ public final class FanOut {
       subscription.fail(Failure.of(ErrorCode.OFFSET_OUT_OF_RANGE, "offset " + startOffset + " is outside log "
           + context.logName() + "; read from an offset between " + source.getFloor().offset()
           + " and " + endOffset));
+    } else if (source.getVersion().lostRanges().findRange(startOffset).isPresent()) {
+      // The source's refusal names the range and a snapshot.
+      backlog.checkOffset(subscription, startOffset, subscription::fail);
     } else if (startOffset > endOffset && request.local() && hasEpochId) {
       subscription.fail(Failure.of(ErrorCode.REPLICA_UNAVAILABLE, context.serverName() + " has log "
           + context.logName() + " only up to offset " + endOffset + ", not up to " + startOffset));
@@ -228,9 +231,9 @@ public final class FanOut {
           + " below offset " + startOffset + " are not those that were read: the log was restored from an older copy."
           + " Discard what was built from them, and read it again"));
     } else if (!request.checksOffset() && !hasEpochId && request.consumerName().isEmpty()
-        && request.fromOffset() > source.getVersion().restoredEndOffset().orElse(Long.MAX_VALUE)) {
+        && source.getVersion().findRestoreBelow(request.fromOffset()).isPresent()) {
       subscription.fail(
-          Failure.createAmbiguousOffset(startOffset, source.getVersion().restoredEndOffset().orElseThrow()));
+          Failure.createAmbiguousOffset(startOffset, source.getVersion().findRestoreBelow(startOffset).orElseThrow()));
     } else if (backlog.checkOffset(subscription, startOffset, subscription::fail)) {
       pushedCount += request.creditBytes() > 0 ? 1 : 0;
       subscription.setSentOffset(startOffset);
@@ -238,7 +241,7 @@ public final class FanOut {
       LogVersion version = source.getVersion();
       if (startOffset > endOffset) {
         // The reader's first token covers startOffset, and a later leadership may have written the records before it.
-        version = new LogVersion(LeaderEpochIndex.UNKNOWN, version.settingsEpoch(), version.restoredEndOffset());
+        version = version.withEndLeaderEpochId(LeaderEpochIndex.UNKNOWN);
       }
       groups.computeIfAbsent(subscription.getEventLoop(), loop -> new SubscriberGroup(this, loop))
           .addSubscription(subscription, new ReadResponse.Subscribed(startOffset, endOffset,

@@ -59,7 +59,12 @@ record LeaderSampler(long logId, RaftReplica raft, RetentionService retention, P
         low = middle + 1;
       }
     }
-    return low == fromOffset ? 1 : (double) (toOffset - low) / (toOffset - fromOffset);
+    return low == fromOffset ? 1
+        : (double) countRecords(low, toOffset) / Math.max(1, countRecords(fromOffset, toOffset));
+  }
+
+  long countRecords(long fromOffset, long toOffset) {
+    return retention.createExplainer().countRecords(fromOffset, toOffset);
   }
 
   /** Returns the consumers that are furthest behind. Every replica knows them. */

@@ -45,7 +45,7 @@ record ReadStateService(ReplicaContext context) implements ReplicaService {
     if (!isCurrent) {
       return replica.createUnavailableFailure();
     }
-    Optional<Failure> refusal = replica.getRetention().checkRead(request.offset(), request.consumerName());
+    Optional<Failure> refusal = replica.getRetention().checkPosition(request.offset(), request.consumerName());
     if (refusal.isPresent()) {
       return refusal.get();
     }

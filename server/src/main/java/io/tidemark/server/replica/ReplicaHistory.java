@@ -65,7 +65,7 @@ final class ReplicaHistory {
           ? 1
           : sampler.computeRecentFraction(startTail.getEndOffset(), tail.getEndOffset(), nowMillis - startMillis);
       points.addPoint(new HistoryPoint(startMillis, nowMillis, raft.getTerm(), leaderId,
-          Math.round(fraction * (tail.getEndOffset() - startTail.getEndOffset())),
+          Math.round(fraction * sampler.countRecords(startTail.getEndOffset(), tail.getEndOffset())),
           Math.round(fraction * (tail.bytePosition() - startTail.bytePosition())),
           Optional.ofNullable(latency).map(LatencyHistogram::summarizeDurations), replicaLags,
           sampler.listConsumerLags()));

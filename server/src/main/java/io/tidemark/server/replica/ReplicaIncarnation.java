@@ -324,6 +324,11 @@ final class ReplicaIncarnation implements ReplicaHost {
   }
 
   @Override
+  public int getNodeFormat() {
+    return setup.environment().formatVersion();
+  }
+
+  @Override
   public boolean hasReaders() {
     return services.getFanOut().hasReaders();
   }

@@ -3,7 +3,6 @@ package io.tidemark.server.replica;
 import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.core.state.DataEntries;
@@ -43,7 +42,7 @@ abstract class ReplicaRecordSource implements RecordSource, BlockSource {
   }
 
   static boolean hasRecords(Entry entry) {
-    return entry.header().type() == EntryType.DATA;
+    return entry.header().type().hasBatches();
   }
 
   @Override
@@ -104,7 +103,7 @@ abstract class ReplicaRecordSource implements RecordSource, BlockSource {
 
   @Override
   public Optional<Failure> checkRead(long offset, String consumerName) {
-    return replica.getRetention().checkRead(offset, consumerName);
+    return replica.getRetention().checkPosition(offset, consumerName);
   }
 
   @Override

@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.tidemark.core.consensus.Leader;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.EntryType;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.log.ReadTarget;
 import io.tidemark.core.replica.Replica;
@@ -202,7 +201,7 @@ final class ReplicaRequests {
     }
     Consumer<List<Entry>> onRead = entries -> {
       List<Entry> dataEntries = entries.stream()
-          .filter(entry -> entry.header().type() == EntryType.DATA && entry.header().getEndOffset() > fromOffset)
+          .filter(entry -> entry.header().type().hasBatches() && entry.header().getEndOffset() > fromOffset)
           .toList();
       // The floor may have passed fromOffset during the read.
       Optional<Failure> failure = replica.getRetention().checkRead(fromOffset, "");

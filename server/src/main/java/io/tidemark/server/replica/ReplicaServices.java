@@ -1,7 +1,6 @@
 package io.tidemark.server.replica;
 
 import io.tidemark.core.log.Entry;
-import io.tidemark.core.log.EntryType;
 import io.tidemark.core.replica.Replica;
 import io.tidemark.server.archive.ArchiveAccess;
 import io.tidemark.server.archive.ArchiveService;
@@ -15,7 +14,6 @@ import io.tidemark.server.read.ReadContext;
 import io.tidemark.server.repair.GapService;
 import io.tidemark.server.repair.RepairService;
 import io.tidemark.server.repair.SpaceService;
-import io.tidemark.server.repair.SuspensionRecovery;
 import io.tidemark.server.repair.TrustService;
 import io.tidemark.server.retention.RetentionService;
 import io.tidemark.server.runtime.CatchUpBudget;
@@ -60,7 +58,7 @@ final class ReplicaServices {
     all = List.of(space, new ArchiveService(archive, retention::isBlobVerified), retention, repair,
         new GapService(context, owner::discardFiles),
         new TrustService(context), new LeadershipService(context), status,
-        new OutageReporter(context), new ReadStateService(context), new SuspensionRecovery(context));
+        new OutageReporter(context), new ReadStateService(context));
     entryListeners = all.stream().filter(EntryListener.class::isInstance).map(EntryListener.class::cast).toList();
     sampler = new LeaderSampler(setup.descriptor().logId(), replica.getRaft(), retention, node.peerHealth());
     readerEgress = node.resources().getReaderEgress();
@@ -101,7 +99,7 @@ final class ReplicaServices {
   }
 
   void onEntryApplied(Entry entry) {
-    if (entry.header().type() == EntryType.DATA) {
+    if (entry.header().type().hasBatches()) {
       catchUpBudget.recordAppend(entry.getSize(), context.eventLoop().getNanoTime());
       if (context.config().limitReaders()) {
         readerEgress.recordAppliedEntry(entry.getSize(),

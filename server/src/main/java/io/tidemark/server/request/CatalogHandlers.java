@@ -5,6 +5,7 @@ import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.server.metadata.LogAdministration;
 import io.tidemark.server.metadata.LogLookup;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Resolves, lists, creates and deletes logs, on the metadata log's event loop. */
@@ -15,7 +16,10 @@ record CatalogHandlers(ResponseExecutor executor, LogLookup logLookup, LogAdmini
     table.addNodeHandler(NodeRequest.CreateLog.class,
         executor.wrapHandler(request -> administration.createLog(request).thenApply(logLookup::locateLog)));
     table.addNodeHandler(NodeRequest.ReserveOffsets.class,
-        executor.wrapHandler(request -> administration.reserveOffsets(request).thenApply(_ -> Response.DONE)));
+        executor.wrapHandler(request -> administration.reserveOffsets(request).thenApply(catalog -> {
+          long firstOffset = catalog.chooseFirstOffset(request.name(), Optional.empty());
+          return new Response.Offsets(firstOffset, firstOffset);
+        })));
     table.addNodeHandler(NodeRequest.DeleteLog.class,
         executor.wrapHandler(request -> administration.deleteLog(request).thenApply(_ -> Response.DONE)));
   }

@@ -20,6 +20,7 @@ import io.tidemark.server.metadata.AddressQuarantine;
 import io.tidemark.server.metadata.AdoptionReporter;
 import io.tidemark.server.metadata.CapacityMonitor;
 import io.tidemark.server.metadata.CatalogFile;
+import io.tidemark.server.metadata.CatalogUploader;
 import io.tidemark.server.metadata.ClusterFounding;
 import io.tidemark.server.metadata.DiskProbe;
 import io.tidemark.server.metadata.DuplicateCheck;
@@ -83,6 +84,7 @@ public final class MetadataService {
   private final NodeReporter nodeReporter;
   private final LogReporter logReporter;
   private final AdoptionReporter adoptionReporter;
+  private final CatalogUploader catalogUploader;
   private final ControllerHost controllerHost;
   private final DiskProbe diskProbe;
   private final CapacityMonitor capacityMonitor;
@@ -128,6 +130,7 @@ public final class MetadataService {
     administration = new LogAdministration(nodeDirectory, loop.client(), metadataLog);
     nodeReporter = new NodeReporter(replicas, metadataLog, environment.onFatalError());
     logReporter = new LogReporter(replicas, metadataLog);
+    catalogUploader = new CatalogUploader(config.clusterId(), services.archives(), eventLoop);
     adoptionReporter = new AdoptionReporter(replicas, metadataLog);
     duplicateCheck = new DuplicateCheck(loop, catalog, config.getOwnNode(), processNonce, onFatalError);
     controllerHost = new ControllerHost(replicas, metadataLog, environment);
@@ -265,6 +268,7 @@ public final class MetadataService {
     if (metadataLog.isCurrent()) {
       nodeReporter.reportTransitions();
       adoptionReporter.onTick();
+      catalogUploader.onTick(metadataLog.getCatalog());
       locator.verifyLocation(metadataLog);
     }
   }

@@ -55,8 +55,9 @@ public final class ReplicaLagTracker {
         .merge(follower.nodeId(), lastOffsetsByNodeId.getOrDefault(follower.nodeId(), 0L), Math::max));
     lastOffsetsByNodeId = offsets;
     offsets.forEach((nodeId, offset) -> {
-      var lag = new ReplicaLag(nodeId, endOffset - offset, explainer.estimateLagMillis(offset));
-      if (offset < endOffset && lag.lagMillis() >= minLagMillis && raft.getMembership().voters().contains(nodeId)) {
+      var lag = new ReplicaLag(nodeId, explainer.countRecords(offset, endOffset), explainer.estimateLagMillis(offset));
+      if (explainer.countRecords(offset, endOffset) > 0 && lag.lagMillis() >= minLagMillis
+          && raft.getMembership().voters().contains(nodeId)) {
         peaksByNodeId.merge(nodeId, lag, (peak, _) -> peak.lagMillis() > lag.lagMillis() ? peak : lag);
       }
     });

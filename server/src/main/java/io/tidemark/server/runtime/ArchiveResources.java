@@ -5,6 +5,7 @@ import io.tidemark.archive.AsyncSemaphore;
 import io.tidemark.archive.SliceCache;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.server.config.ArchiveConfig;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
@@ -25,7 +26,8 @@ public final class ArchiveResources {
   public record GrantSource(LongSupplier getVersion, Function<String, ArchivedAccess> describeAccess,
       Supplier<ArchivedAccess> describeSiteAccess, AccessUploadClaims uploadClaims) {}
 
-  private record KnownStore(String uri, long storeId) {}
+  /** The store that a replica of this node has archived to. */
+  public record KnownStore(String uri, long storeId) {}
 
   private final ArchiveConfig config;
   private final Function<String, ObjectStore> stores;
@@ -66,6 +68,10 @@ public final class ArchiveResources {
   public OptionalLong findStoreId(String uri) {
     return knownStoresByLogId.values().stream().filter(known -> known.uri().equals(uri)).mapToLong(KnownStore::storeId)
         .findFirst();
+  }
+
+  public List<KnownStore> listKnownStores() {
+    return knownStoresByLogId.values().stream().distinct().toList();
   }
 
   /** Returns the id of this node's host, which no copy of its data directory has. */

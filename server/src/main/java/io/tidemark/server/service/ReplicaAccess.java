@@ -53,7 +53,7 @@ public record ReplicaAccess(ReplicaContext context) {
   }
 
   public LogExtent getExtent() {
-    return new LogExtent(getRaft().getSegments(), getVisibleTail());
+    return new LogExtent(getRaft().getSegments(), getVisibleTail(), getState().getLostRanges());
   }
 
   /** Returns the leader role if this replica has it and has applied every entry of earlier terms. */

@@ -159,11 +159,9 @@ class RestoredRightsTest {
       assertSuspended(() -> former.getAdmin().listConsumers("orders"));
       cluster.admin.getAccess().confirmRights();
       assertThat(former.getAdmin().listConsumers("orders")).isEmpty();
-      assertThat(former.getAdmin().resumeKafkaReads("orders")).isTrue();
       cluster.setMaxFormatVersion(FormatVersion.CURRENT);
       restartNodes(cluster, _ -> {});
       assertAllowedOnEveryNode(cluster);
-      assertThat(cluster.admin.getAdmin().resumeKafkaReads("orders")).isFalse();
     }
   }
 

@@ -13,10 +13,13 @@ import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.core.retention.RetentionState;
 import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.ConsumerCommand;
+import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
+import io.tidemark.protocol.model.LostRange;
+import io.tidemark.protocol.model.LostRanges;
 import io.tidemark.protocol.model.Precondition;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.cluster.SimulatedSite;
@@ -24,6 +27,7 @@ import io.tidemark.simulation.disk.SimulatedFileSystem;
 import io.tidemark.simulation.invariant.ArchiveInstanceChecker;
 import io.tidemark.simulation.invariant.Coverage;
 import io.tidemark.simulation.invariant.InvariantViolation;
+import io.tidemark.simulation.invariant.OffsetsAreUnique;
 import io.tidemark.simulation.runtime.Scheduler;
 import io.tidemark.simulation.runtime.SeededRandom;
 import io.tidemark.simulation.runtime.SimulatedObjectStore;
@@ -33,12 +37,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,7 +65,7 @@ public final class ArchiveRun {
       ArchiveAction.RESTORE_TO_END, ArchiveAction.RESTORE_TO_OFFSET, ArchiveAction.RETIREMENT);
 
   private record Backup(ArchivedHistory history, List<SimulatedFileSystem.Image> images,
-      Map<Long, Map<Integer, Long>> durableIndexesByLogId) {}
+      Map<Long, Map<Integer, Long>> durableIndexesByLogId, long endOffset) {}
 
   private final SeededRandom random;
   private final Scheduler scheduler;
@@ -67,6 +74,8 @@ public final class ArchiveRun {
   private final ArchiveInstanceChecker checker;
   private final List<ArchivedHistory> runningHistories = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
+  private final OffsetsAreUnique offsetChecker = new OffsetsAreUnique();
+  private @Nullable ArchivedHistory appendingHistory;
   private long nextCheckNanos;
   private int siteCount;
   private long appendCount;
@@ -101,7 +110,7 @@ public final class ArchiveRun {
         Map.of("archive-uri", SimulatedObjectStore.URI, "archive-interval", "50ms", "max-bytes", "8MiB",
             "segment-bytes", "16KiB", "retain-bytes", random.drawElement(List.of("32KiB", "64KiB")), "snapshot-policy",
             random.drawElement(List.of("position", "required"))),
-        TIMEOUT)), new ArrayList<>());
+        TIMEOUT)), new TreeMap<>(), -1);
     runningHistories.add(first);
     if (random.nextBoolean()) {
       commitCommand(first, new ConsumerCommand.RegisterConsumer(CONSUMER_NAME, 0, false, "", ""));
@@ -138,10 +147,17 @@ public final class ArchiveRun {
     var session = awaitResult(history.site().getClient().getAsyncClient().openSession(history.log(), "", TIMEOUT));
     for (int count = random.nextInt(1, 9); count > 0; count--) {
       String value = "record-" + appendCount++;
-      history.values().add(value);
+      appendingHistory = history;
       long offset = awaitResult(
           session.append(null, (value + " ".repeat(random.nextInt(3000, 18_000))).getBytes(StandardCharsets.UTF_8)));
-      require(offset == history.values().size() - 1, "DenseOffsets", value + " has the offset " + offset);
+      LostRanges lostRanges = awaitState(history).getLostRanges();
+      require(offset == lostRanges.findNextOffset(history.getRecordEndOffset()), "DenseOffsets",
+          value + " has the offset " + offset + " in a log with " + lostRanges);
+      history.values().put(offset, value);
+      appendingHistory = null;
+      offsetChecker.recordValue(offset, value,
+          lostRanges.findDenseStartOffset(offset + 1) <= history.hiddenRestoreOffset());
+      recordCoverage(ArchiveAction.APPEND_AFTER_SECOND_LOST_RANGE, lostRanges.ranges().size() > 1);
       runFor(random.drawNanos(0.1, 200));
     }
     return true;
@@ -150,7 +166,7 @@ public final class ArchiveRun {
   /** Moves the consumer and publishes a snapshot first, as the cut requires. */
   private boolean trimLog(ArchivedHistory history) {
     RetentionState state = awaitState(history);
-    long toOffset = random.nextLong(state.getFloor().offset(), history.values().size() + 1);
+    long toOffset = drawPosition(history, state);
     if (state.checkNotRegistered(CONSUMER_NAME).isPresent()) {
       commitCommand(history, new ConsumerCommand.UnregisterConsumer(CONSUMER_NAME));
     }
@@ -161,9 +177,18 @@ public final class ArchiveRun {
     }
     if (random.nextBoolean()) {
       commitCommand(history,
-          new ConsumerCommand.RegisterConsumer(CONSUMER_NAME, history.values().size(), false, "", ""));
+          new ConsumerCommand.RegisterConsumer(CONSUMER_NAME, LogRequest.FROM_END, false, "", ""));
     }
     return true;
+  }
+
+  /** Returns an offset from the floor to the end that is outside every lost range. */
+  private long drawPosition(ArchivedHistory history, RetentionState state) {
+    long floorOffset = state.getFloor().offset();
+    return random.drawElement(Stream.of(Stream.of(floorOffset),
+        history.values().keySet().stream().map(offset -> offset + 1),
+        state.getLostRanges().ranges().stream().map(LostRange::toOffset)).flatMap(offsets -> offsets)
+        .filter(offset -> offset >= floorOffset).distinct().toList());
   }
 
   /** Returns false if a cut of missing records has passed {@code offset} meanwhile. */
@@ -179,10 +204,10 @@ public final class ArchiveRun {
     return true;
   }
 
-  /** An upload names no history, so the log refuses it above the offset of a restore. */
+  /** An upload names no history, so the log refuses it within the unconfirmed end of a restored copy. */
   private boolean storeSnapshot(ArchivedHistory history) {
     CompletableFuture<?> result = history.site().getClient().uploadSnapshot(history.log(),
-        random.nextLong(awaitState(history).getFloor().offset(), history.values().size() + 1), "stored",
+        drawPosition(history, awaitState(history)), "stored",
         ("snapshot-" + random.nextLong()).getBytes(StandardCharsets.UTF_8));
     runUntil("a snapshot", result::isDone);
     return !result.isCompletedExceptionally();
@@ -202,8 +227,12 @@ public final class ArchiveRun {
         .allMatch(node -> node.isActive(history.log().logId()) && node.isActive(LogDescriptor.METADATA_LOG_ID)));
     Map<Long, Map<Integer, Long>> durableIndexes =
         history.listLogIds().stream().collect(Collectors.toMap(logId -> logId, history::getDurableIndexes));
-    backups.add(new Backup(new ArchivedHistory(history.site(), history.log(), List.copyOf(history.values())),
-        history.site().copyDisks(), durableIndexes));
+    long endOffset =
+        history.site().getNodes().stream().flatMap(node -> node.findReplica(history.log().logId()).stream())
+            .mapToLong(replica -> replica.getRaft().getTail().getEndOffset()).max().orElseThrow();
+    backups.add(new Backup(new ArchivedHistory(history.site(), history.log(), new TreeMap<>(history.values()),
+        history.hiddenRestoreOffset()),
+        history.site().copyDisks(), durableIndexes, endOffset));
     history.site().startNodes();
     return true;
   }
@@ -215,12 +244,13 @@ public final class ArchiveRun {
     }
     Map<Long, Map<Integer, Long>> durableIndexes =
         history.listLogIds().stream().collect(Collectors.toMap(logId -> logId, history::getDurableIndexes));
-    if (random.nextBoolean()) {
+    boolean erasesWitnesses = random.nextBoolean();
+    if (erasesWitnesses) {
       history.site().getNodes().forEach(SimulatedNode::losePower);
     }
     runningHistories.remove(history);
     Backup backup = random.drawElement(own);
-    startBackup(history.site(), backup);
+    startBackup(history.site(), backup, erasesWitnesses);
     for (long logId : history.listLogIds()) {
       if (isAmbiguous(Objects.requireNonNull(backup.durableIndexesByLogId().get(logId)),
           Objects.requireNonNull(durableIndexes.get(logId)))) {
@@ -254,14 +284,16 @@ public final class ArchiveRun {
       return false;
     }
     Backup backup = random.drawElement(backups);
-    startBackup(new SimulatedSite(environment, backup.history().site().getClusterId(), backup.images().size()), backup);
+    startBackup(new SimulatedSite(environment, backup.history().site().getClusterId(), backup.images().size()), backup,
+        true);
     return true;
   }
 
-  private void startBackup(SimulatedSite site, Backup backup) {
+  private void startBackup(SimulatedSite site, Backup backup, boolean mayLookLikePowerLoss) {
     site.restoreDisks(backup.images());
-    runningHistories
-        .add(new ArchivedHistory(site, backup.history().log(), new ArrayList<>(backup.history().values())));
+    ArchivedHistory copied = backup.history();
+    runningHistories.add(new ArchivedHistory(site, copied.log(), new TreeMap<>(copied.values()),
+        mayLookLikePowerLoss ? backup.endOffset() : copied.hiddenRestoreOffset()));
     site.startNodes();
   }
 
@@ -276,18 +308,26 @@ public final class ArchiveRun {
   /** Restores any instance on a new site. It is a drill if the instance's own site still runs. */
   private boolean restoreLog(boolean endsAtOffset) {
     List<Manifest> sources = createReader().listManifests(LOG_NAME).stream()
-        .filter(manifest -> checker.getReportedValues(manifest.keys()).size() == manifest.getRange().endOffset())
+        .filter(manifest -> checker.getReportedEndOffset(manifest.keys()) == manifest.getRange().endOffset())
         .toList();
     if (sources.isEmpty() || runningHistories.size() == MAX_RUNNING_SITE_COUNT) {
       return false;
     }
     Manifest source = random.drawElement(sources);
     Optional<ArchiveRestore> restore = endsAtOffset
-        ? prepareRestoreToOffset(source, random.nextLong(source.floorOffset(), source.getRange().endOffset() + 1))
+        ? prepareRestoreToOffset(source, drawTargetOffset(source))
         : Optional.of(prepareRestore(source.keys(), ArchiveRestore.Target.END));
     restore.ifPresent(prepared -> createRestoredLog(prepared,
-        checker.getReportedValues(source.keys()).subList(0, (int) prepared.endOffset())));
+        checker.getReportedValues(source.keys()).headMap(prepared.endOffset(), false)));
     return restore.isPresent();
+  }
+
+  /** The offset after a record can be the start of a lost range, and the one after that is then inside it. */
+  private long drawTargetOffset(Manifest source) {
+    return random.drawElement(Stream.concat(Stream.of(source.floorOffset(), source.getRange().endOffset()),
+        checker.getReportedValues(source.keys()).tailMap(source.floorOffset()).keySet().stream()
+            .flatMap(offset -> Stream.of(offset, offset + 2)))
+        .distinct().toList());
   }
 
   /** Returns nothing if the restore is refused for a reason that the manual names. */
@@ -308,7 +348,7 @@ public final class ArchiveRun {
         runningHistories.getFirst().site().getClient().getAsyncClient().getEventLoop().getTimeMillis());
   }
 
-  private void createRestoredLog(ArchiveRestore restore, List<String> values) {
+  private void createRestoredLog(ArchiveRestore restore, NavigableMap<Long, String> values) {
     SimulatedSite site = startSite();
     runUntil("the metadata log",
         () -> site.getNodes().stream().allMatch(node -> node.isActive(LogDescriptor.METADATA_LOG_ID)));
@@ -319,7 +359,7 @@ public final class ArchiveRun {
       environment.coverage().recordEvent(ArchiveAction.POWER_LOSS_DURING_RESTORE);
       losePower(site);
     }
-    runningHistories.add(new ArchivedHistory(site, awaitResult(log), new ArrayList<>(values)));
+    runningHistories.add(new ArchivedHistory(site, awaitResult(log), new TreeMap<>(values), -1));
   }
 
   /** Retires an instance that no site runs, and from which no site is about to fork. */
@@ -344,20 +384,21 @@ public final class ArchiveRun {
     for (ArchivedHistory history : runningHistories) {
       appendRecords(history);
       runUntil("the upload of all records", () -> history.findArchive()
-          .filter(archive -> archive.archived().offset() == history.values().size()).isPresent());
+          .filter(archive -> archive.archived().offset() == history.getRecordEndOffset()).isPresent());
     }
     runFor(Duration.ofSeconds(3).toNanos());
     for (ArchivedHistory history : runningHistories) {
       RetentionState state = awaitState(history);
-      int firstOffset = (int) new ArchiveView(state).getReadableOffset();
-      List<String> values = awaitResult(history.site().getClient().readRecords(history.log(),
+      long firstOffset = new ArchiveView(state).getReadableOffset();
+      List<Map.Entry<Long, String>> values = awaitResult(history.site().getClient().readRecords(history.log(),
           new SubscriptionSpec(firstOffset, false, false, 0, "", TIMEOUT))).stream()
-          .map(record -> new String(record.value(), StandardCharsets.UTF_8).strip()).toList();
-      require(values.equals(history.values().subList(firstOffset, history.values().size())), "ReadsAreCommitted",
+          .map(record -> Map.entry(record.offset(), new String(record.value(), StandardCharsets.UTF_8).strip()))
+          .toList();
+      require(values.equals(List.copyOf(history.values().tailMap(firstOffset).entrySet())), "ReadsAreCommitted",
           "a read from offset " + firstOffset + " returns " + values);
       ArchiveKeys instance = history.getInstance(state.findArchive().orElseThrow());
-      require(prepareRestore(instance, ArchiveRestore.Target.END).endOffset() == history.values().size(),
-          "ArchivedIsRestorable", "a restore of " + instance + " does not end at " + history.values().size());
+      require(prepareRestore(instance, ArchiveRestore.Target.END).endOffset() == history.getRecordEndOffset(),
+          "ArchivedIsRestorable", "a restore of " + instance + " does not end at " + history.getRecordEndOffset());
       checkSelection(instance);
     }
   }
@@ -377,9 +418,11 @@ public final class ArchiveRun {
     for (ArchivedHistory history : runningHistories) {
       history.findState().ifPresent(state -> {
         ArchiveState archive = state.findArchive().orElseThrow();
-        if (history.hasUploaded(archive)) {
+        // The offset of a record is known only once it is acknowledged.
+        if (history.hasUploaded(archive)
+            && (!history.equals(appendingHistory) || archive.archived().offset() <= history.getRecordEndOffset())) {
           checker.recordArchived(history.getInstance(archive),
-              history.values().subList(0, (int) archive.archived().offset()));
+              history.values().headMap(archive.archived().offset(), false), archive.archived().offset());
         }
         recordCoverage(ArchiveAction.FORK, !archive.pinKey().isEmpty());
         recordCoverage(ArchiveAction.RECORDS_MISSING, archive.missingEndOffset() > 0);

@@ -9,20 +9,29 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.simulation.cluster.SimulatedSite;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
 /**
  * One history of an archived log, on the site that runs it.
  *
- * @param values those of the acknowledged records from offset 0 on, and of the one that is being appended
+ * @param values those of the acknowledged records, by offset
+ * @param hiddenRestoreOffset the end of the log at its last restore that may look like a power loss, or -1. Until a
+ *        lost range follows, the history may reuse offsets
  */
-record ArchivedHistory(SimulatedSite site, Response.LogLocation log, List<String> values) {
+record ArchivedHistory(SimulatedSite site, Response.LogLocation log, NavigableMap<Long, String> values,
+    long hiddenRestoreOffset) {
   /** Returns the state of a leader that has applied all earlier entries. */
   Optional<RetentionState> findState() {
     return site.getNodes().stream().flatMap(node -> node.findReplica(log.logId()).stream())
         .filter(replica -> replica.getRaft().getLeader() != null && replica.getRaft().getLeader().isReady())
         .map(Replica::getRetention).findFirst();
+  }
+
+  /** Returns the end of the last acknowledged record. */
+  long getRecordEndOffset() {
+    return values.isEmpty() ? 0 : values.lastKey() + 1;
   }
 
   /** Returns the last durable index of the log {@code logId} on each node that runs its replica, by node id. */

@@ -9,9 +9,10 @@ import io.tidemark.simulation.runtime.SimulatedObjectStore;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The invariants of an archive that several histories of one log write to.
@@ -25,8 +26,9 @@ import java.util.Set;
 public final class ArchiveInstanceChecker {
   private final SimulatedObjectStore store;
   private final String logName;
-  /** The values of all reported offsets, from 0 on. */
-  private final Map<ArchiveKeys, List<String>> reportedValuesByInstance = new LinkedHashMap<>();
+  /** The values of all reported records, by offset. */
+  private final Map<ArchiveKeys, NavigableMap<Long, String>> reportedValuesByInstance = new LinkedHashMap<>();
+  private final Map<ArchiveKeys, Long> reportedEndOffsetsByInstance = new LinkedHashMap<>();
   private final Set<ArchiveKeys> retiredInstances = new HashSet<>();
   private long highestTrimOffset;
   private long checkedDeletionCount;
@@ -37,21 +39,26 @@ public final class ArchiveInstanceChecker {
     this.logName = logName;
   }
 
-  /** Records that the log of {@code instance} reports the records with {@code values} as archived. */
-  public void recordArchived(ArchiveKeys instance, List<String> values) {
-    List<String> known = getReportedValues(instance);
-    int commonCount = Math.min(known.size(), values.size());
-    if (!known.subList(0, commonCount).equals(values.subList(0, commonCount))) {
+  /** Records that the log of {@code instance} reports {@code values} and the offsets below {@code endOffset}. */
+  public void recordArchived(ArchiveKeys instance, NavigableMap<Long, String> values, long endOffset) {
+    long knownEndOffset = getReportedEndOffset(instance);
+    long commonEndOffset = Math.min(knownEndOffset, endOffset);
+    if (!getReportedValues(instance).headMap(commonEndOffset).equals(values.headMap(commonEndOffset))) {
       throw new InvariantViolation("ArchivedIsRestorable", "two histories have reported " + instance, null);
     }
-    if (values.size() > known.size() || !reportedValuesByInstance.containsKey(instance)) {
-      reportedValuesByInstance.put(instance, List.copyOf(values));
+    if (endOffset > knownEndOffset || !reportedValuesByInstance.containsKey(instance)) {
+      reportedValuesByInstance.put(instance, new TreeMap<>(values));
+      reportedEndOffsetsByInstance.put(instance, endOffset);
       hasNewReport = true;
     }
   }
 
-  public List<String> getReportedValues(ArchiveKeys instance) {
-    return reportedValuesByInstance.getOrDefault(instance, List.of());
+  public NavigableMap<Long, String> getReportedValues(ArchiveKeys instance) {
+    return reportedValuesByInstance.getOrDefault(instance, new TreeMap<>());
+  }
+
+  public long getReportedEndOffset(ArchiveKeys instance) {
+    return reportedEndOffsetsByInstance.getOrDefault(instance, 0L);
   }
 
   public void recordTrim(long toOffset) {
@@ -89,10 +96,11 @@ public final class ArchiveInstanceChecker {
     });
   }
 
-  private void checkValues(ArchiveReader reader, ArchiveKeys instance, List<String> values) {
-    Manifest manifest = reader.findManifest(instance).filter(found -> found.getRange().endOffset() >= values.size())
+  private void checkValues(ArchiveReader reader, ArchiveKeys instance, NavigableMap<Long, String> values) {
+    long endOffset = getReportedEndOffset(instance);
+    Manifest manifest = reader.findManifest(instance).filter(found -> found.getRange().endOffset() >= endOffset)
         .orElseThrow(() -> new InvariantViolation("ArchivedIsRestorable",
-            instance + " has no manifest that reaches the reported offset " + values.size(), null));
+            instance + " has no manifest that reaches the reported offset " + endOffset, null));
     if (manifest.floorOffset() > highestTrimOffset) {
       throw new InvariantViolation("ArchivedIsRestorable",
           instance + " has the floor " + manifest.floorOffset() + ", above the highest trim " + highestTrimOffset,
@@ -100,7 +108,7 @@ public final class ArchiveInstanceChecker {
     }
     reader.visitRecords(manifest, manifest.floorOffset(), cursor -> {
       String value = new String(cursor.copyValue(), StandardCharsets.UTF_8).strip();
-      if (cursor.getOffset() < values.size() && !value.equals(values.get((int) cursor.getOffset()))) {
+      if (cursor.getOffset() < endOffset && !value.equals(values.get(cursor.getOffset()))) {
         throw new InvariantViolation("ArchivedIsRestorable",
             instance + " has the value " + value + " of another history at offset " + cursor.getOffset(), null);
       }

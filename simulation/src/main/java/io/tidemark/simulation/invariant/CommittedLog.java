@@ -172,7 +172,8 @@ public final class CommittedLog {
     if (header.startsSegment()) {
       segmentStartsByIndex.put(header.index() - 1, header.getTailBefore());
     }
-    if (header.type() == EntryType.CLIENT_COMMAND || header.type() == EntryType.LEADER_COMMAND) {
+    if (header.type() == EntryType.CLIENT_COMMAND || header.type() == EntryType.LEADER_COMMAND
+        || header.type() == EntryType.LOST_RANGE) {
       commandIndexes.add(header.index());
     }
     if (header.type() == EntryType.MEMBERSHIP) {
@@ -182,7 +183,7 @@ public final class CommittedLog {
     for (long offset = header.firstOffset(); offset < header.getEndOffset();) {
       ByteBuf batch = entry.frame().slice(start, RecordBatches.getSize(entry.frame(), start));
       batchesByOffset.put(offset, batch);
-      offset += RecordBatches.getRecordCount(batch, 0);
+      offset = RecordBatches.isGap(batch, 0) ? header.getEndOffset() : offset + RecordBatches.getRecordCount(batch, 0);
       start += batch.readableBytes();
     }
   }

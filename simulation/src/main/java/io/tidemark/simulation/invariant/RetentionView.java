@@ -35,7 +35,8 @@ public record RetentionView(long floorOffset, List<ConsumerView> consumers, List
   static RetentionView capture(Replica replica) {
     RetentionState state = replica.getRetention();
     RaftReplica raft = replica.getRaft();
-    LogExtent extent = new LogExtent(raft.getSegments(), raft.getWatermarks().getVisible().tail());
+    LogExtent extent = new LogExtent(raft.getSegments(), raft.getWatermarks().getVisible().tail(),
+        replica.getRetention().getLostRanges());
     var explainer = new RetentionExplainer(state, extent, new AppendTimes(), 0, 0);
     List<ConsumerView> consumers = explainer.listConsumers().stream()
         .map(consumer -> new ConsumerView(consumer.name(), consumer.checkpointOffset(), consumer.epoch(),

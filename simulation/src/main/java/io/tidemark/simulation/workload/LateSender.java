@@ -89,7 +89,8 @@ final class LateSender {
     return cluster.getNode(nodeId).findReplica(control.logId())
         .filter(replica -> !replica.remembersToken(control.token()))
         .map(replica -> replica.getRetention().findStart(checkpoint.name(),
-            new LogExtent(replica.getRaft().getSegments(), replica.getRaft().getWatermarks().getVisible().tail())))
+            new LogExtent(replica.getRaft().getSegments(), replica.getRaft().getWatermarks().getVisible().tail(),
+                replica.getRetention().getLostRanges())))
         .flatMap(answer -> answer instanceof ConsumerResponse.StartPoint start ? start.consumer() : Optional.empty())
         .filter(consumer -> consumer.checkpointOffset() == checkpoint.offset()).isPresent();
   }

@@ -3,13 +3,13 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidemark.archive.ArchiveKeys;
 import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.ArchivedAccess;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
+import io.tidemark.archive.Succession;
 import io.tidemark.core.log.LogDescriptor;
 import io.tidemark.core.retention.PendingRestore;
 import io.tidemark.protocol.message.Response;
@@ -69,70 +69,60 @@ class ArchiveDrillTest extends ArchiveScenario {
   }
 
   @Test
-  void retirementIsRefusedIfOnlyADrillHasRestoredOneOfTheLogs() {
-    List<Manifest> sources = archiveAndDeleteLogs();
-    restoreAs("drill", sources.getFirst(), 1);
-    restoreAs("drill", sources.getLast(), Long.MAX_VALUE);
-    assertThatThrownBy(() -> Retirement.requireCommonSuccessor(createReader(), sources))
-        .hasMessageContaining("no one cluster");
-
-    restoreAs("successor", sources.getFirst(), Long.MAX_VALUE);
-    assertThatThrownBy(() -> Retirement.requireCommonSuccessor(createReader(), sources))
-        .isInstanceOf(IllegalArgumentException.class).hasMessageContainingAll("'successor'", "'refunds'", "'drill'");
-
-    restoreAs("successor", sources.getLast(), Long.MAX_VALUE);
-    assertThatCode(() -> Retirement.requireCommonSuccessor(createReader(), sources)).doesNotThrowAnyException();
-  }
-
-  @Test
-  void retirementIsRefusedIfADrillHasEveryLogAndTheSuccessorLacksOne() {
+  void retirementIsRefusedUntilTheNamedSuccessorHasEveryLogUpToItsEnd() {
     List<Manifest> sources = archiveAndDeleteLogs();
     sources.forEach(source -> restoreAs("drill", source, Long.MAX_VALUE));
-    restoreAs("successor", sources.getFirst(), Long.MAX_VALUE);
+    assertThatThrownBy(() -> requireSuccessor("successor", sources)).isInstanceOf(IllegalArgumentException.class)
+        .hasMessageContainingAll("successor", "'orders'");
 
-    assertThatThrownBy(() -> Retirement.requireCommonSuccessor(createReader(), sources))
-        .hasMessageContainingAll("'successor'", "'refunds'");
+    restoreAs("successor", sources.getFirst(), Long.MAX_VALUE);
+    assertThatThrownBy(() -> requireSuccessor("successor", sources)).hasMessageContaining("'refunds'");
+
+    restoreAs("successor", sources.getLast(), 1);
+    assertThatThrownBy(() -> requireSuccessor("successor", sources)).hasMessageContaining("'refunds'");
+
+    restoreAs("successor", sources.getLast(), Long.MAX_VALUE);
+    assertThatCode(() -> requireSuccessor("successor", sources)).doesNotThrowAnyException();
   }
 
   @Test
-  void logThatItsOwnClusterHasRestoredNeedsNoOtherSuccessor() {
-    List<Manifest> sources = archiveAndDeleteLogs();
-    restoreAs("successor", sources.getFirst(), Long.MAX_VALUE);
-    restoreAs(sources.getLast().keys().getClusterId(), sources.getLast(), Long.MAX_VALUE);
+  void logThatItsOwnClusterHasRestoredIsSucceededThroughThatInstance() {
+    Manifest original = archiveAndDeleteLogs().getFirst();
+    Manifest continued = restoreAs(original.keys().getClusterId(), original, Long.MAX_VALUE);
+    List<Manifest> sources = List.of(original, continued);
+    assertThatThrownBy(() -> requireSuccessor("successor", sources)).hasMessageContaining("'orders'");
 
-    assertThatCode(() -> Retirement.requireCommonSuccessor(createReader(), sources)).doesNotThrowAnyException();
+    restoreAs("successor", continued, Long.MAX_VALUE);
+
+    assertThatCode(() -> requireSuccessor("successor", sources)).doesNotThrowAnyException();
   }
 
   @Test
   void retirementIsRefusedIfTheSuccessorHasTheIdOfTheLostClusterAndLacksALog() {
     List<Manifest> sources = archiveAndDeleteLogs();
-    verifyRefusalUntilAllAreRestored(sources, sources.getFirst().keys().getClusterId());
-  }
-
-  @Test
-  void retirementIsRefusedIfTheSuccessorHasTheIdOfTheDrillAndLacksALog() {
-    verifyRefusalUntilAllAreRestored(archiveAndDeleteLogs(), "drill");
-  }
-
-  /** A known issue: the archive is the same as if the drill were the successor. */
-  @Test
-  void expectedToFailRetirementIsRefusedIfOnlyADrillHasRestoredTheLogsAndNoneHasGrown() {
-    List<Manifest> sources = archiveAndDeleteLogs();
+    String clusterId = sources.getFirst().keys().getClusterId();
     sources.forEach(source -> restoreAs("drill", source, Long.MAX_VALUE));
+    restoreAs(clusterId, "new-uuid", sources.getFirst(), Long.MAX_VALUE);
+    assertThatThrownBy(() -> requireSuccessor(clusterId, sources)).hasMessageContaining("'refunds'");
 
-    Throwable refusal = catchThrowable(() -> Retirement.requireCommonSuccessor(createReader(), sources));
-    assertThat(refusal).as("the refusal, which a fix of the known issue adds").isNull();
+    restoreAs(clusterId, "new-uuid", sources.getLast(), Long.MAX_VALUE);
+    assertThatCode(() -> requireSuccessor(clusterId, sources)).doesNotThrowAnyException();
   }
 
-  private void verifyRefusalUntilAllAreRestored(List<Manifest> sources, String successorId) {
-    restoreAs("drill", sources.getFirst(), 1);
-    restoreAs("drill", sources.getLast(), Long.MAX_VALUE);
-    restoreAs(successorId, "new-uuid", sources.getFirst(), Long.MAX_VALUE);
-    assertThatThrownBy(() -> Retirement.requireCommonSuccessor(createReader(), sources))
-        .hasMessageContainingAll("new-uuid", "'refunds'", "'drill'");
+  @Test
+  void successorThatSharesItsIdWithADrillMustBeNamedByItsInstances() {
+    List<Manifest> sources = archiveAndDeleteLogs();
+    restoreAs("site-b", "drill-uuid", sources.getLast(), Long.MAX_VALUE);
+    Manifest first = restoreAs("site-b", "new-uuid", sources.getFirst(), Long.MAX_VALUE);
+    assertThatThrownBy(() -> requireSuccessor("site-b", sources)).hasMessageContaining("several clusters");
 
-    restoreAs(successorId, "new-uuid", sources.getLast(), Long.MAX_VALUE);
-    assertThatCode(() -> Retirement.requireCommonSuccessor(createReader(), sources)).doesNotThrowAnyException();
+    Manifest last = restoreAs("site-b", "new-uuid", sources.getLast(), Long.MAX_VALUE);
+    var succession = new Succession(createReader(), List.of(first.keys().instance(), last.keys().instance()));
+    assertThatCode(() -> succession.requireComplete(sources)).doesNotThrowAnyException();
+  }
+
+  private void requireSuccessor(String successorName, List<Manifest> sources) {
+    new Succession(createReader(), List.of(successorName)).requireComplete(sources);
   }
 
   /** Returns the manifests of {@code orders} and {@code refunds}, which have two records each. */
@@ -148,13 +138,14 @@ class ArchiveDrillTest extends ArchiveScenario {
     }).toList();
   }
 
-  private void restoreAs(String clusterId, Manifest source, long toOffset) {
-    restoreAs(clusterId, source.keys().isOfCluster(clusterId) ? source.access().clusterUuid() : clusterId + "-uuid",
+  private Manifest restoreAs(String clusterId, Manifest source, long toOffset) {
+    return restoreAs(clusterId,
+        source.keys().isOfCluster(clusterId) ? source.access().clusterUuid() : clusterId + "-uuid",
         source, toOffset);
   }
 
   /** The simulator has one cluster id, so the restored log's manifest is copied to an instance of {@code clusterId}. */
-  private void restoreAs(String clusterId, String clusterUuid, Manifest source, long toOffset) {
+  private Manifest restoreAs(String clusterId, String clusterUuid, Manifest source, long toOffset) {
     String logName = source.keys().logName();
     ArchiveRestore restore = ArchiveRestore.prepareRestore(createReader(), source.keys(),
         new ArchiveRestore.Target(toOffset, false), new PendingRestore("operator", "test"), Map.of(), ++restoreCount,
@@ -165,8 +156,10 @@ class ArchiveDrillTest extends ArchiveScenario {
     Manifest manifest = createReader()
         .findManifest(ArchiveKeys.create(logName, source.keys().getClusterId(), restored.logId(), 0)).orElseThrow();
     awaitResult(deleteLog(restored));
-    putManifest(manifest, ArchiveKeys.create(logName, clusterId, restored.logId(), 0), manifest.floorOffset(),
+    ArchiveKeys keys = ArchiveKeys.create(logName, clusterId, restored.logId(), 0);
+    putManifest(manifest, keys, manifest.floorOffset(),
         new ArchivedAccess(List.of(), List.of(), List.of(), clusterUuid, 0, 0));
+    return createReader().findManifest(keys).orElseThrow();
   }
 
   private void putManifest(Manifest manifest, ArchiveKeys keys, long floorOffset, ArchivedAccess access) {

@@ -12,10 +12,10 @@ import io.tidemark.client.internal.AsyncSession;
 import io.tidemark.core.consensus.RaftReplica;
 import io.tidemark.core.retention.DecisionLog;
 import io.tidemark.core.retention.RetentionState;
+import io.tidemark.protocol.FormatVersion;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
-import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
@@ -231,9 +231,9 @@ class ArchiveRestoreTest extends ArchiveScenario {
     appendAndArchive("a", 1);
     ArchiveRestore restore = prepareRestore(Long.MAX_VALUE);
 
-    restore.requireFormat(LOG_NAME,
-        ((Response.ClusterDescription) cluster.callAnyNode(new NodeRequest.DescribeCluster())).formatVersion());
-    assertThatThrownBy(() -> restore.requireFormat(LOG_NAME, 0)).hasMessageContaining("upgrade all its nodes");
+    ArchiveRestore.requireFormat(FormatVersion.V5);
+    assertThatThrownBy(() -> ArchiveRestore.requireFormat(FormatVersion.V4))
+        .hasMessageContaining("upgrade all its nodes");
   }
 
   @Test

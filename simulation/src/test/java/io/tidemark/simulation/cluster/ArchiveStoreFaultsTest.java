@@ -8,6 +8,7 @@ import io.tidemark.archive.ArchiveRestore;
 import io.tidemark.archive.InstanceSelector;
 import io.tidemark.archive.Manifest;
 import io.tidemark.archive.Retirement;
+import io.tidemark.archive.Succession;
 import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.message.PolicyCommand;
@@ -178,7 +179,7 @@ class ArchiveStoreFaultsTest extends ArchiveScenario {
     rebootAllHosts();
     appendAndArchive("b", 1);
 
-    assertThat(Retirement.hasCompleteSuccessor(createReader(), former)).isTrue();
+    requireSuccessorInOwnCluster(former);
     Retirement.retireInstance(createReader(), former);
     trimAndSweep(3);
 
@@ -196,7 +197,11 @@ class ArchiveStoreFaultsTest extends ArchiveScenario {
     restoreDisksAndReboot();
     appendAndArchive("b", 3);
 
-    assertThat(Retirement.hasCompleteSuccessor(createReader(), former)).isFalse();
+    assertThatThrownBy(() -> requireSuccessorInOwnCluster(former)).hasMessageContaining("up to its end offset 3");
+  }
+
+  private void requireSuccessorInOwnCluster(Manifest source) {
+    new Succession(createReader(), List.of(source.keys().getClusterId())).requireComplete(List.of(source));
   }
 
   @Test

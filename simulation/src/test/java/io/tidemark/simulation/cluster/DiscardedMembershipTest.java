@@ -93,7 +93,8 @@ class DiscardedMembershipTest extends RestoreScenario {
 
     replaceDisk(3);
 
-    assertThat(appendValue(log, "current")).isZero();
+    appendValue(log, "current");
+    assertThat(readValues(log, 1)).containsExactly("current");
     assertThatThrownBy(() -> assertThat(wasActive).isTrue()).isInstanceOf(AssertionError.class);
   }
 

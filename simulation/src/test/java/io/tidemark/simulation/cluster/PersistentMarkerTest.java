@@ -53,7 +53,7 @@ class PersistentMarkerTest extends RestoreScenario {
     FOUNDER_IDS.forEach(nodeId -> cluster.getNetwork().resetConnections(cluster.client.getHostId(), nodeId));
     cluster.runFor(Duration.ofSeconds(1));
     trustDisks(log, MAJORITY_IDS);
-    assertThat(appendValue(log, "second")).isOne();
+    assertThat(appendValue(log, "second")).isEqualTo(getRangeEndAfter(log, 1));
     cluster.runFor(Duration.ofSeconds(2));
     rebootAllHosts();
     assertThat(readValues(log)).containsExactly("first", "second");

@@ -7,8 +7,11 @@ import io.tidemark.protocol.message.Command;
 import io.tidemark.protocol.message.NodeRequest;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.Query;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.model.LogVersion;
+import io.tidemark.protocol.model.LostRange;
 import io.tidemark.protocol.model.NodeInfo;
 import io.tidemark.protocol.model.NodeState;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -147,6 +150,17 @@ abstract class RestoreScenario {
   long appendValue(Response.LogLocation log, String value) {
     return awaitResult(cluster.client.getAsyncClient().openSession(log, "", TIMEOUT)
         .thenCompose(session -> session.append(null, value.getBytes(StandardCharsets.UTF_8))));
+  }
+
+  LogVersion getVersion(Response.LogLocation log) {
+    return ((ReadResponse.Version) awaitResult(cluster.client.queryLog(log, new Query.GetOffsets(true)))).version();
+  }
+
+  /** Returns the end of the log's last lost range, which must begin at {@code fromOffset}. */
+  long getRangeEndAfter(Response.LogLocation log, long fromOffset) {
+    List<LostRange> ranges = getVersion(log).lostRanges().ranges();
+    assertThat(ranges).last().extracting(LostRange::fromOffset).isEqualTo(fromOffset);
+    return ranges.getLast().toOffset();
   }
 
   List<String> readValues(Response.LogLocation log) {

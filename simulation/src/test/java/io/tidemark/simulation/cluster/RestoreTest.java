@@ -44,7 +44,7 @@ class RestoreTest extends RestoreScenario {
 
     trustDisks(log, FOUNDER_IDS);
 
-    assertThat(appendValue(resolveLog("payments"), "payment")).isOne();
+    assertThat(appendValue(resolveLog("payments"), "payment")).isEqualTo(getRangeEndAfter(resolveLog("payments"), 1));
   }
 
   @ParameterizedTest

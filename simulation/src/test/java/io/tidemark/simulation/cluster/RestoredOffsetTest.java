@@ -10,12 +10,9 @@ import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.protocol.message.ConsumerCommand;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.PolicyCommand;
-import io.tidemark.protocol.message.Query;
-import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotCommand;
 import io.tidemark.protocol.model.LogPosition;
-import io.tidemark.protocol.model.LogVersion;
 import io.tidemark.protocol.model.Precondition;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -24,13 +21,8 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
-/** Which offsets need a leader epoch id after a restore of all nodes, and that none does after a power loss. */
+/** Which offsets are refused or need a leader epoch id after a restore of all nodes, and none after a power loss. */
 class RestoredOffsetTest extends RestoreScenario {
-  private static final List<Command> COMMANDS_AT_OFFSET_2 = List.of(
-      new SnapshotCommand.PublishExternalSnapshot(2, "state", "file:/state", 0, ""),
-      new ConsumerCommand.RegisterConsumer("search", 2, false, "", ""),
-      new ConsumerCommand.Checkpoint("ledger", ConsumerCommand.Checkpoint.ANY_EPOCH, 2), new PolicyCommand.Trim(2));
-
   @Test
   void readerBeyondTheEndOfARestoredLogIsToldOfTheRestore() {
     Response.LogLocation log = startWithOneRecord();
@@ -46,34 +38,40 @@ class RestoredOffsetTest extends RestoreScenario {
   }
 
   @Test
-  void offsetAboveARestoreNeedsALeaderEpochIdOfTheNewRecords() {
+  void offsetInsideALostRangeIsRefusedWithAnyTokenAndOneAboveItNeedsNone() {
     Response.LogLocation log = startWithOneRecord();
     backUpNodes(FOUNDER_IDS);
     appendValue(log, "discarded");
     Optional<Precondition> discarded = getPrecondition(log);
     restoreWithoutReboot();
-    appendValue(log, "replacement");
+    long newOffset = appendValue(log, "replacement");
     appendValue(log, "next");
     rebootAllHosts();
 
-    assertThat(getVersion(log).restoredEndOffset()).contains(1L);
+    assertThat(newOffset).isEqualTo(getRangeEndAfter(log, 1));
     assertThat(countRecordsFrom(log, 1)).isEqualTo(2);
+    assertThat(countRecordsFrom(log, newOffset + 1)).isOne();
     // A projection of release 0.2.0 registers at each start, and continues only after this refusal.
     assertThatThrownBy(
         () -> commitCommand(log, new ConsumerCommand.RegisterConsumer("ledger", 2, false, "", ""), Optional.empty()))
         .hasMessageContaining("is already registered");
-    assertThatThrownBy(() -> countRecordsFrom(log, 2)).hasMessageContaining("restored to offset 1");
+    String refusal = "a restore has lost: offsets [1, " + newOffset + ")";
+    assertThatThrownBy(() -> countRecordsFrom(log, 2)).hasMessageContaining(refusal);
     assertThatThrownBy(() -> commitCommand(log, new SnapshotCommand.BeginSnapshot(2, "state", 1), Optional.empty()))
-        .hasMessageContaining("restored to offset 1");
-    for (Command command : COMMANDS_AT_OFFSET_2) {
-      assertThatThrownBy(() -> commitCommand(log, command, Optional.empty()))
-          .hasMessageContaining("restored to offset 1");
+        .hasMessageContaining(refusal);
+    for (Command command : listCommandsAt(2)) {
+      for (Optional<Precondition> precondition : List.of(Optional.<Precondition>empty(), discarded,
+          getPrecondition(log), Optional.of(Precondition.FORCED))) {
+        assertThatThrownBy(() -> commitCommand(log, command, precondition)).hasMessageContaining(refusal);
+      }
+    }
+    for (Command command : listCommandsAt(newOffset + 1)) {
       assertThatThrownBy(() -> commitCommand(log, command, discarded))
           .hasMessageContaining("are not those that were read");
-      commitCommand(log, command, getPrecondition(log));
+      commitCommand(log, command, Optional.empty());
     }
-    commitCommand(log, new SnapshotCommand.PublishExternalSnapshot(3, "state", "file:/state", 0, ""),
-        Optional.of(Precondition.FORCED));
+    assertThatThrownBy(() -> countRecordsFrom(log, 2)).as("below the floor").hasMessageContaining(refusal)
+        .hasMessageContaining("start from snapshot");
   }
 
   @Test
@@ -125,10 +123,10 @@ class RestoredOffsetTest extends RestoreScenario {
     Response.LogLocation log = startWithOneRecord();
     rebootAllHosts();
     appendValue(log, "second");
-    appendValue(log, "third");
+    assertThat(appendValue(log, "third")).isEqualTo(2);
 
     assertThat(countRecordsFrom(log, 2)).isEqualTo(1);
-    COMMANDS_AT_OFFSET_2.forEach(command -> commitCommand(log, command, Optional.empty()));
+    listCommandsAt(2).forEach(command -> commitCommand(log, command, Optional.empty()));
   }
 
   @Test
@@ -149,16 +147,19 @@ class RestoredOffsetTest extends RestoreScenario {
         .contains(answer);
   }
 
+  private static List<Command> listCommandsAt(long offset) {
+    return List.of(new SnapshotCommand.PublishExternalSnapshot(offset, "state", "file:/state", 0, ""),
+        new ConsumerCommand.RegisterConsumer("search", offset, false, "", ""),
+        new ConsumerCommand.Checkpoint("ledger", ConsumerCommand.Checkpoint.ANY_EPOCH, offset),
+        new PolicyCommand.Trim(offset));
+  }
+
   private Response.LogLocation startWithOneRecord() {
     startCluster(5, 5);
     Response.LogLocation log = createLog("payments");
     appendValue(log, "kept");
     commitCommand(log, new ConsumerCommand.RegisterConsumer("ledger", 0, false, "", ""), Optional.empty());
     return log;
-  }
-
-  private LogVersion getVersion(Response.LogLocation log) {
-    return ((ReadResponse.Version) awaitResult(cluster.client.queryLog(log, new Query.GetOffsets(true)))).version();
   }
 
   private Optional<Precondition> getPrecondition(Response.LogLocation log) {

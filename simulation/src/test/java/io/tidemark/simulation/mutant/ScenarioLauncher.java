@@ -25,7 +25,7 @@ final class ScenarioLauncher {
           "io.tidemark.simulation.cluster.ArchiveHistoryTest", "io.tidemark.simulation.cluster.MissingRecordsTest",
           "io.tidemark.simulation.cluster.RestoredFloorTest", "io.tidemark.simulation.cluster.LostDisksArchiveTest",
           "io.tidemark.simulation.cluster.ArchiveStoreFaultsTest", "io.tidemark.simulation.cluster.LateArchiveTest",
-          "io.tidemark.simulation.cluster.ArchiveUploadTest");
+          "io.tidemark.simulation.cluster.ArchiveUploadTest", "io.tidemark.simulation.cluster.LostRangeTest");
 
   private ScenarioLauncher() {}
 
