@@ -135,9 +135,13 @@ final class DirectoryObjectStore extends PooledObjectStore {
   /** Without the root, the file system is probably not mounted, which says nothing about the object. */
   @Override
   ArchiveException translateFailure(String key, Exception cause) {
-    return cause instanceof NoSuchFileException && Files.isDirectory(root)
+    if (!(cause instanceof NoSuchFileException)) {
+      return new ArchiveException(ArchiveException.Kind.UNAVAILABLE, getUri(), key, cause.toString());
+    }
+    return Files.isDirectory(root)
         ? new ArchiveException(ArchiveException.Kind.MISSING, getUri(), key, "")
-        : new ArchiveException(ArchiveException.Kind.UNAVAILABLE, getUri(), key, cause.toString());
+        : new ArchiveException(ArchiveException.Kind.UNAVAILABLE, getUri(), key,
+            "the archive's directory " + root + " does not exist; mount it, or move it back");
   }
 
   private void deleteAbandonedFiles() {

@@ -43,6 +43,8 @@ final class S3Clients implements AutoCloseable {
   }
 
   private S3Client createClient() {
+    // The JDK keeps 5 idle connections per host by default, so most parallel calls would begin with a TLS handshake.
+    System.getProperties().putIfAbsent("http.maxConnections", Integer.toString(CallPool.THREAD_COUNT));
     S3ClientBuilder builder = S3Client.builder()
         .httpClientBuilder(
             UrlConnectionHttpClient.builder().connectionTimeout(CONNECTION_TIMEOUT).socketTimeout(SOCKET_TIMEOUT))

@@ -14,10 +14,13 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CommonPrefix;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
@@ -26,6 +29,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 final class S3ObjectStore extends PooledObjectStore {
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int MAX_PAGE_SIZE = 1000;
+  private static final Pattern CONTENT_RANGE = Pattern.compile("bytes (\\d+)-(\\d+)/.*");
 
   /** {@code receivedBytes} is less than the length of {@code bytes} if the server has ended the response early. */
   private record Content(byte[] bytes, int receivedBytes) {}
@@ -59,12 +63,12 @@ final class S3ObjectStore extends PooledObjectStore {
 
   @Override
   void readMarker() throws IOException {
-    List<S3Object> markers = client.get()
-        .listObjectsV2(request -> request.bucket(bucket).prefix(prefix + MARKER_DIRECTORY + "/").maxKeys(1)).contents();
-    if (markers.isEmpty()) {
-      throw new IOException("the object is unreadable, and the store has no marker");
-    }
-    readRange(markers.getFirst().key(), 0, 1);
+    // A page can be empty although further ones follow.
+    S3Object marker = client.get()
+        .listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix + MARKER_DIRECTORY + "/").maxKeys(1))
+        .contents().stream().findFirst()
+        .orElseThrow(() -> new IOException("the object is unreadable, and the store has no marker"));
+    readRange(marker.key(), 0, 1);
   }
 
   /** A store with checksums of its own ends the response at a damaged block. */
@@ -72,7 +76,7 @@ final class S3ObjectStore extends PooledObjectStore {
     String range = "bytes=" + position + "-" + (position + (maxBytes - 1L));
     try {
       Content content = client.get().getObject(request -> request.bucket(bucket).key(fullKey).range(range),
-          (response, input) -> readAvailable(input, Math.clamp(response.contentLength(), 0, maxBytes)));
+          (response, input) -> readContent(response, input, maxBytes));
       if (content.receivedBytes < content.bytes.length) {
         throw new UnreadableContentException(
             "the response ended after " + content.receivedBytes + " of " + content.bytes.length + " bytes");
@@ -84,6 +88,20 @@ final class S3ObjectStore extends PooledObjectStore {
       }
       throw e;
     }
+  }
+
+  /** A gateway may send chunks without {@code Content-Length}. */
+  private static Content readContent(GetObjectResponse response, InputStream input, int maxBytes) throws IOException {
+    if (response.contentLength() != null) {
+      return readAvailable(input, Math.clamp(response.contentLength(), 0, maxBytes));
+    }
+    Matcher range = CONTENT_RANGE.matcher(String.valueOf(response.contentRange()));
+    if (range.matches()) {
+      return readAvailable(input,
+          Math.clamp(Long.parseLong(range.group(2)) - Long.parseLong(range.group(1)) + 1, 0, maxBytes));
+    }
+    byte[] bytes = input.readNBytes(maxBytes);
+    return new Content(bytes, bytes.length);
   }
 
   private static Content readAvailable(InputStream input, int sizeBytes) throws IOException {

@@ -3,6 +3,7 @@ package io.tidemark.archive.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -16,8 +17,11 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Phaser;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -26,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.auth.credentials.internal.WebIdentityCredentialsUtils;
 
 class ObjectStoresTest {
@@ -69,7 +74,8 @@ class ObjectStoresTest {
       ObjectStore store = stores.openStore(root.toUri().toString());
 
       assertThatThrownBy(store.putObject("orders/entries/1", List.of(new byte[1]))::join)
-          .matches(error -> ArchiveException.hasKind(error, ArchiveException.Kind.UNAVAILABLE));
+          .matches(error -> ArchiveException.hasKind(error, ArchiveException.Kind.UNAVAILABLE))
+          .hasMessageContaining("directory " + root + " does not exist");
       assertThat(root).doesNotExist();
 
       store.putObject(ObjectStore.MARKER_DIRECTORY + "/1", List.of(new byte[1])).join();
@@ -141,9 +147,11 @@ class ObjectStoresTest {
   void responseThatAlwaysEndsAtTheSamePositionShowsDamage(int positionStep, ArchiveException.Kind expectedKind)
       throws IOException {
     AtomicInteger sentBytes = new AtomicInteger();
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
-    server.createContext("/", exchange -> {
-      byte[] listing = "<ListBucketResult><Contents><Key>@stores/1</Key></Contents></ListBucketResult>"
+    HttpServer server = startServer(exchange -> {
+      // The marker is on the second page.
+      byte[] listing = ("<ListBucketResult>" + (exchange.getRequestURI().toString().contains("continuation-token")
+          ? "<Contents><Key>@stores/1</Key></Contents>"
+          : "<IsTruncated>true</IsTruncated><NextContinuationToken>2</NextContinuationToken>") + "</ListBucketResult>")
           .getBytes(StandardCharsets.UTF_8);
       boolean isDamaged = exchange.getRequestURI().getPath().endsWith("/object");
       exchange.sendResponseHeaders(200, listing.length);
@@ -151,9 +159,7 @@ class ObjectStoresTest {
       exchange.getResponseBody().flush();
       exchange.close();
     });
-    server.start();
-    try (var stores = new ObjectStores(
-        new S3Options("http://127.0.0.1:" + server.getAddress().getPort(), "us-east-1", "id", "secret"))) {
+    try (var stores = createStores(server, "us-east-1")) {
       assertThatThrownBy(stores.openStore("s3://bucket").readObject("object", 0, 50)::join)
           .hasMessageContaining("the response ended after")
           .matches(error -> ArchiveException.hasKind(error, expectedKind));
@@ -162,19 +168,57 @@ class ObjectStoresTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readsAResponseWithoutContentLength(boolean hasContentRange) throws IOException {
+    HttpServer server = startServer(exchange -> {
+      if (hasContentRange) {
+        exchange.getResponseHeaders().add("Content-Range", "bytes 2-4/5");
+      }
+      exchange.sendResponseHeaders(206, 0);
+      exchange.getResponseBody().write(new byte[]{2, 3, 4});
+      exchange.close();
+    });
+    try (var stores = createStores(server, "us-east-1")) {
+      assertThat(stores.openStore("s3://bucket").readObject("object", 2, 50).join()).containsExactly(2, 3, 4);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  @Test
+  void parallelCallsReuseTheirConnections() throws IOException {
+    int callCount = 16;
+    Set<InetSocketAddress> clientAddresses = ConcurrentHashMap.newKeySet();
+    var allStarted = new Phaser(callCount);
+    HttpServer server = startServer(exchange -> {
+      clientAddresses.add(exchange.getRemoteAddress());
+      allStarted.arriveAndAwaitAdvance();
+      exchange.sendResponseHeaders(204, -1);
+      exchange.close();
+    });
+    try (var stores = createStores(server, "us-east-1")) {
+      ObjectStore store = stores.openStore("s3://bucket");
+      for (int round = 0; round < 3; round++) {
+        Stream.generate(() -> store.deleteObject("object")).limit(callCount).toList().forEach(CompletableFuture::join);
+      }
+
+      assertThat(clientAddresses).hasSize(callCount);
+    } finally {
+      server.stop(0);
+    }
+  }
+
   @Test
   void endpointKeepsTheRegionOfTheEnvironment() throws IOException {
     CompletableFuture<String> authorization = new CompletableFuture<>();
-    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
-    server.createContext("/", exchange -> {
+    HttpServer server = startServer(exchange -> {
       authorization.complete(exchange.getRequestHeaders().getFirst("Authorization"));
       exchange.sendResponseHeaders(204, -1);
       exchange.close();
     });
-    server.start();
     System.setProperty("aws.region", "eu-west-3");
-    try (var stores =
-        new ObjectStores(new S3Options("http://127.0.0.1:" + server.getAddress().getPort(), "", "id", "secret"))) {
+    try (var stores = createStores(server, "")) {
       stores.openStore("s3://audit").deleteObject("object").join();
 
       assertThat(authorization.join()).contains("/eu-west-3/s3/");
@@ -188,6 +232,18 @@ class ObjectStoresTest {
   @Test
   void supportsWebIdentityTokens() {
     assertThat(WebIdentityCredentialsUtils.factory().getClass().getName()).contains(".sts.");
+  }
+
+  private static HttpServer startServer(HttpHandler handler) throws IOException {
+    HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getByName("127.0.0.1"), 0), 0);
+    server.createContext("/", handler);
+    server.setExecutor(Thread::startVirtualThread);
+    server.start();
+    return server;
+  }
+
+  private static ObjectStores createStores(HttpServer server, String region) {
+    return new ObjectStores(new S3Options("http://127.0.0.1:" + server.getAddress().getPort(), region, "id", "secret"));
   }
 
   /** Opening a named pipe for reading blocks until it has a writer, as a call on a hung mount does. */
