@@ -9,6 +9,6 @@
 **Fix.** `AccessList` states the offset of each revoked grant. The command records its rollbacks in the archive by grant and offset, and restores
 ignore exactly those. It adds the grants only after it has written its pins, so an unwritable archive causes no rollback.
 
-**Limit.** If the command is killed between the rollback and its record, a later restore omits the grant, and prints that.
+**Later.** [`RollBackGrant`](refused-restore-omits-grants.md) has replaced those records.
 
 **Test.** `RestoredAccessIT.omitsGrantsThatOverlapRevocationsButNotRollbacks`.

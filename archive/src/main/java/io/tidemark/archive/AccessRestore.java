@@ -4,7 +4,6 @@ import io.tidemark.archive.store.ArchiveException;
 import io.tidemark.archive.store.ObjectStore;
 import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.codec.Codec;
-import io.tidemark.protocol.model.Revocations.RevokedGrant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -19,8 +18,6 @@ import java.util.stream.Stream;
 public final class AccessRestore {
   private static final Codec<ArchivedAccess> CODEC = Codec.of(ArchivedAccess.class);
   private static final Codec<Omission> OMISSION_CODEC = Codec.of(Omission.class);
-  private static final Codec<RevokedGrant> ROLLBACK_CODEC = Codec.of(RevokedGrant.class);
-  private static final String ROLLBACK_DIRECTORY = "@rolled-back-access/";
   private static final String RESTORED_DIRECTORY = "@restored-access/";
   private static final String UNCONFIRMED_DIRECTORY = "@unconfirmed-access/";
 
@@ -114,16 +111,6 @@ public final class AccessRestore {
     if (!omission.access().hasSameContent(ArchivedAccess.EMPTY)) {
       putRecord(UNCONFIRMED_DIRECTORY, OMISSION_CODEC, omission);
     }
-  }
-
-  /** Returns the target's revocations by which refused restores removed their own grants. */
-  public List<RevokedGrant> listRollbacks() {
-    return readRecords(ROLLBACK_DIRECTORY, ROLLBACK_CODEC);
-  }
-
-  /** Records that {@code revocation} removed a grant of a refused restore, which a later restore may add again. */
-  public void recordRollback(RevokedGrant revocation) {
-    putRecord(ROLLBACK_DIRECTORY, ROLLBACK_CODEC, revocation);
   }
 
   private <T> List<T> readRecords(String directory, Codec<T> codec) {

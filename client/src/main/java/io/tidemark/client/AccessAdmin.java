@@ -42,6 +42,11 @@ public final class AccessAdmin {
     commitChange(new AccessChange.RemoveGrant(grant.requireValid()));
   }
 
+  /** Like {@link #removeGrant}, for a grant that a refused restore has added. A later restore may add it again. */
+  public void rollBackGrant(Grant grant) {
+    commitChange(new AccessChange.RollBackGrant(grant.requireValid()));
+  }
+
   /**
    * Creates a token that identifies {@code user}. Needs the right {@code admin} on {@code *}.
    *

@@ -177,18 +177,14 @@ final class AccessRestorer {
   }
 
   private void rollBackGrants(List<Grant> added) {
-    added.forEach(admin::removeGrant);
+    added.forEach(admin::rollBackGrant);
     added.forEach(grant -> printOmission(describeGrant(grant), "the log was not restored"));
-    getRevocations(admin.listAccess()).grants().stream().filter(revoked -> added.contains(revoked.grant()))
-        .forEach(restore::recordRollback);
   }
 
-  /** Returns the grants that the cluster has revoked, except by a rollback, and has not granted again. */
+  /** Returns the grants that the cluster has revoked, and has not granted again. */
   private List<Grant> listRevokedGrants(AccessList existing, Set<Grant> earlierGrants) {
     Revocations revocations = getRevocations(existing);
-    Set<Revocations.RevokedGrant> rollbacks = Set.copyOf(restore.listRollbacks());
-    List<Grant> revoked = new ArrayList<>(revocations.grants().stream().filter(entry -> !rollbacks.contains(entry))
-        .map(Revocations.RevokedGrant::grant).toList());
+    List<Grant> revoked = new ArrayList<>(revocations.grants().stream().map(Revocations.RevokedGrant::grant).toList());
     if (revocations.fromOffset() > 0) {
       // The history is incomplete, but a restored grant that the cluster lacks was revoked too.
       revoked.addAll(omitGranted(List.copyOf(earlierGrants)));

@@ -93,7 +93,6 @@ class RestoredAccessIT {
 
       restored.runCommand("cluster restore --reason fire --uri", uri).expectSuccess();
       assertThat(listGrants(restored)).containsExactly("kept orders.*", "kept orders.eu");
-      assertThat(directory.resolve("@rolled-back-access")).isNotEmptyDirectory();
     }
   }
 

@@ -16,6 +16,10 @@ public sealed interface AccessChange {
   @WireTag(2)
   record RemoveGrant(Grant grant) implements AccessChange {}
 
+  /** Like {@link RemoveGrant}, but it is no revocation, so a restore may add the grant again. Needs format 5. */
+  @WireTag(71)
+  record RollBackGrant(Grant grant) implements AccessChange {}
+
   /**
    * Adds a token that the client generated.
    *

@@ -117,6 +117,10 @@ final class AccessAdministration {
               + grant.right().getKey() + "' with exactly these patterns; see 'tidemark access list'");
         }
       }
+      case AccessChange.RollBackGrant(Grant grant) -> {
+        requireFormat(FormatVersion.V5, "rollbacks of grants");
+        validateChange(new AccessChange.RemoveGrant(grant));
+      }
       case AccessChange.RemoveToken(String tokenId) -> {
         // The argument is not quoted, because it may be the token itself.
         if (policy.findToken(tokenId).isEmpty()) {
@@ -136,12 +140,15 @@ final class AccessAdministration {
     }
   }
 
-  private void validateQuota(AccessChange.SetQuota change) {
-    if (metadata.getClusterFormat() < FormatVersion.V3) {
-      throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION,
-          "quotas need cluster format 3, and the cluster has format "
-              + metadata.getClusterFormat() + "; finish the upgrade of all nodes to release 0.3.0");
+  private void requireFormat(int formatVersion, String feature) {
+    if (metadata.getClusterFormat() < formatVersion) {
+      throw TidemarkException.of(ErrorCode.UNSUPPORTED_VERSION, feature + " need cluster format " + formatVersion
+          + ", and the cluster has format " + metadata.getClusterFormat() + "; finish the upgrade of all nodes");
     }
+  }
+
+  private void validateQuota(AccessChange.SetQuota change) {
+    requireFormat(FormatVersion.V3, "quotas");
     Quota quota = change.applyTo(Quota.createUnlimited(Names.requireValidName("user name", change.user())));
     if (quota.appendBytesPerSecond() < 0 || quota.readBytesPerSecond() < 0 || quota.connections() < 0) {
       throw new IllegalArgumentException(quota + " has a negative limit");

@@ -145,6 +145,7 @@ final class AccessPolicy {
     switch (change) {
       case AccessChange.AddGrant add -> addGrant(add.grant());
       case AccessChange.RemoveGrant remove -> removeGrant(remove.grant());
+      case AccessChange.RollBackGrant rollback -> removeGrant(rollback.grant());
       case AccessChange.AddToken add -> {
         String tokenId = Tokens.getTokenId(add.hash());
         long expiresMillis = add.lifetimeMillis() == 0 ? 0 : record.timeMillis() + add.lifetimeMillis();

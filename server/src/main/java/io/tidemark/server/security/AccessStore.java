@@ -242,6 +242,7 @@ public final class AccessStore {
     return switch (change) {
       case AccessChange.AddGrant add -> "added " + add.grant();
       case AccessChange.RemoveGrant remove -> "removed " + remove.grant();
+      case AccessChange.RollBackGrant rollback -> "rolled back " + rollback.grant();
       case AccessChange.AddToken add -> "created token " + Tokens.getTokenId(add.hash()) + " for user " + add.user();
       case AccessChange.RemoveToken remove -> "revoked token " + remove.tokenId();
       case AccessChange.SetQuota set -> "applied " + set;

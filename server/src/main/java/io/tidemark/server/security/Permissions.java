@@ -123,6 +123,7 @@ public final class Permissions {
     return switch (change) {
       case AccessChange.AddGrant add -> Permission.of(Right.ADMIN, add.grant().logPattern());
       case AccessChange.RemoveGrant remove -> Permission.of(Right.ADMIN, remove.grant().logPattern());
+      case AccessChange.RollBackGrant rollback -> Permission.of(Right.ADMIN, rollback.grant().logPattern());
       case AccessChange.AddToken _ -> Permission.CLUSTER_ADMIN;
       case AccessChange.RemoveToken _ -> Permission.CLUSTER_ADMIN;
       case AccessChange.SetQuota _,AccessChange.RemoveQuota _ -> Permission.CLUSTER_ADMIN;
