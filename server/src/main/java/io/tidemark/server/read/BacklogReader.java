@@ -99,8 +99,8 @@ final class BacklogReader {
       long endPosition = getBlocks().getVisiblePosition();
       deliverChunks(read, new ReadResult(List.of(new RecordChunk(endOffset, endOffset, epochId, Unpooled.EMPTY_BUFFER,
           new RecordChunk.Span(endPosition, endPosition, epochId))), 0), false);
-    } else if (!getBlocks().readArchivedEntries(position, read.offset(),
-        result -> deliverChunks(read, result, false))) {
+    } else if (position == FetchBlocks.AT_OFFSET
+        || !getBlocks().readArchivedEntries(position, read.offset(), result -> deliverChunks(read, result, false))) {
       readFromOffset(read);
     }
   }

@@ -3,9 +3,11 @@ package io.tidemark.simulation.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidemark.protocol.block.BlockPart;
+import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.StreamControl.FetchBlocks;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ArchivedBlocksTest extends ArchiveScenario {
@@ -32,5 +34,23 @@ class ArchivedBlocksTest extends ArchiveScenario {
     assertThat(parts.getLast().endOffset()).isEqualTo(40);
     assertThat(awaitResult(atOffset.result)).isNull();
     assertThat(atOffset.parts.getFirst().firstOffset()).isEqualTo(17);
+  }
+
+  @Test
+  void findsTheBlockOfEveryOffsetInArchivedObjectsOfManyEntries() {
+    startWithLog(3);
+    commitCommand(log, new PolicyCommand.UpdateSettings(Map.of("segment-bytes", "1MiB", "archive-interval", "10s")));
+    for (int index = 0; index < 120; index++) {
+      appendValue(log, "x".repeat(20_000));
+    }
+    cluster.runUntil("the local cut", () -> findState().orElseThrow().getLocalFloor().offset() >= 50);
+    var stream = new CheckedBlockStream(cluster.client, cluster.getNode(2), log.logId(), "");
+
+    for (long offset = 0; offset < 50; offset++) {
+      CheckedBlockStream.Fetch fetch = stream.fetchBlocks(FetchBlocks.AT_OFFSET, 0, offset);
+      assertThat(awaitResult(fetch.result)).isNull();
+      assertThat(fetch.parts.getFirst().firstOffset()).isEqualTo(offset);
+      assertThat(fetch.parts.getFirst().endOffset()).isGreaterThan(offset);
+    }
   }
 }
