@@ -18,10 +18,14 @@ final class CongestionDetector {
   /** The factor by which the load may exceed the last sample, and still count as carried. */
   private static final double MAX_LOAD_INCREASE = 1.5;
   private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(500).toNanos();
-  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(32).toNanos();
+  private static final long MAX_BACKOFF_NANOS = Duration.ofSeconds(256).toNanos();
   private static final int BACKOFF_FACTOR = 8;
-  /** Direct sends that last this long have succeeded, which resets the backoff. */
-  private static final long TRIAL_NANOS = Duration.ofSeconds(1).toNanos();
+  /**
+   * Direct sends that last this long have succeeded, which resets the backoff. A link that barely carries the load
+   * fails only every few seconds, and each failure delays appends by up to {@link #MAX_PAUSE_NANOS}. See
+   * journal/measurements/470-full-job-on-blocks.md.
+   */
+  private static final long TRIAL_NANOS = Duration.ofSeconds(60).toNanos();
   /** The share of a link's measured bandwidth up to which direct sends resume without waiting for the backoff. */
   private static final double MAX_UTILIZATION = 0.6;
 
