@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidemark.protocol.message.ConsensusMessage;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.network.MessageRule;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Tag;
@@ -31,6 +32,31 @@ class LimitedBandwidthTest extends LoadScenario {
     measureLoad(0.2, ofMillis(600));
     Measurement recovered = measureLoad(0.2, ofMillis(300));
     assertThat(recovered.getCopies(nodeA)).isEqualTo(recovered.sumCopies());
+  }
+
+  @Test
+  void relaysForLongerEachTimeThatALinkCongests() {
+    measureLoad(0.1, ofMillis(300));
+
+    congestLinkBriefly();
+    assertThat(sendsDirectlyAfter(ofMillis(2500))).isTrue();
+
+    congestLinkBriefly();
+    assertThat(sendsDirectlyAfter(ofMillis(2500))).isFalse();
+    assertThat(sendsDirectlyAfter(ofMillis(6000))).isTrue();
+  }
+
+  private void congestLinkBriefly() {
+    var limits = cluster.getNetwork().getBandwidthLimits();
+    limits.limitLink(nodeA.getNodeId(), nodeB.getNodeId(), 0.3e6);
+    measureLoad(0.1, ofMillis(300));
+    limits.limitLink(nodeA.getNodeId(), nodeB.getNodeId(), 10e6);
+  }
+
+  private boolean sendsDirectlyAfter(Duration duration) {
+    measureLoad(0.1, duration);
+    Measurement measurement = measureLoad(0.1, ofMillis(100));
+    return measurement.getCopies(nodeA) == measurement.sumCopies();
   }
 
   @Test
