@@ -17,3 +17,6 @@ A leader also skips a round of heartbeats while it sends entries to all follower
 where their interval would give 720. With 256 partitions, switching this off changed the CPU time by less than the noise.
 
 The first version postponed only the followers. The leader then stepped down after 0.6 s, and caused the election itself.
+
+**Limits.** A node that sends nothing at all for an election timeout looks paused, whatever the cause. In the simulator, one node whose only event loop took 130 ms per iteration was silent for
+that long, and its logs held elections. The test that slows all nodes passes without the new rule too; only the one that withholds one log's messages needs it. The run with 272 elections was not repeated.
