@@ -23,7 +23,7 @@ the requested offset". They were tested on a merge of both, before the first was
 ## Fault runs
 
 Five nodes and three proxies, with caches of 256 KiB to 64 MiB, served five logs at about 7 MB/s. Two were partitions, one
-had an archive, and all were cut during the run. Records had 24 bytes to 3 MiB, some with LZ4 or Zstandard, with commands
+had an archive, and the busiest were cut during the run. Records had 24 bytes to 3 MiB, some with LZ4 or Zstandard, with commands
 between them. There were 22 native readers (filtered, local, slow; with a named, a chosen or no proxy), two HTTP readers
 and two Kafka consumers. Up to three nodes, or a proxy, were killed, paused or cut off, and leaderships moved.
 
@@ -40,7 +40,7 @@ density, session order, filters, the end at each opening, `BELOW_FLOOR`, and pro
 
 - **Restores.** Plain, sharded, local and HTTP reads through two proxies were compared with a node's, before, inside and
   after lost ranges. There were two restores of all disks, one with a paused proxy, and two from the archive. Before the
-  fix of find 3, 3 of 76 comparisons differed, all in archived records; with it, none of 96. Followers that had seen lost
+  fix of find 3, 3 of 76 comparisons differed, all in the log with an archive; with it, none of 96. Followers that had seen lost
   records got `HISTORY_DIVERGED`, and those at the restored end continued.
 - **Rights and retention,** under TLS. A late reader of 4,000 cached records ended after 420 to 455 with the right error,
   after each of a revocation, an eviction, a cut and a deletion.
