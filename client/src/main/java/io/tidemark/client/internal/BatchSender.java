@@ -217,15 +217,18 @@ final class BatchSender implements Operation, LogRoute.Watcher {
   }
 
   /**
-   * Returns the time from which the timeout of {@code batch} counts. It starts again with each acknowledgement, so a
-   * log that keeps committing the session's share never ends the session.
+   * Returns the time from which the timeout of {@code batch} counts. It starts again with each acknowledgement, and
+   * while the batch waits for its turn in a log that commits, so that an overload never ends the session.
    */
   private long getWaitStartNanos(PendingBatch batch) {
     if (!context.options.waitsForQuota() && throttleNanos - batch.creationNanos > 0) {
       return batch.creationNanos;
     }
-    return batch.creationNanos
-        + Math.max(0, Math.max(acknowledgementNanos - batch.creationNanos, throttleNanos - batch.creationNanos));
+    long creationNanos = batch.creationNanos;
+    long queuedNanos =
+        batch.attempt == null ? creationNanos : route.findCommitNanos(batch.sendNanos).orElse(creationNanos);
+    return creationNanos + Math.max(queuedNanos - creationNanos,
+        Math.max(acknowledgementNanos - creationNanos, throttleNanos - creationNanos));
   }
 
   private void recordFailure(long sequence, Failure reason) {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -93,12 +94,16 @@ final class LogRoute {
   private long commitOffset;
   private long commitNanos;
   private boolean isCommitting;
+  /** When a replica last reported, and when one did so before {@code commitNanos}. */
+  private long reportNanos;
+  private long reportBeforeCommitNanos;
 
   LogRoute(ClientContext context, Response.LogLocation location) {
     this.context = context;
     this.location = location;
     probeTimer = new Timer(context.loop, this::checkLeader);
     backoff = new Backoff(context.random);
+    reportNanos = context.loop.getNanoTime();
     probeBudget = new ProbeBudget(context.loop.getNanoTime());
     lastRefreshNanos = context.loop.getNanoTime();
   }
@@ -144,6 +149,16 @@ final class LogRoute {
   boolean isOverloaded() {
     return leader != null && (overloaded || isCommitting && !isLeaderSuspected()
         && context.loop.getNanoTime() - commitNanos < REFRESH_TIMEOUT.toNanos());
+  }
+
+  /**
+   * Returns when the leader, which answers, was last seen to commit records since {@code sinceNanos}. A request that it
+   * has held for all that time waits for its turn.
+   */
+  OptionalLong findCommitNanos(long sinceNanos) {
+    return leader != null && isCommitting && !isLeaderSuspected() && reportBeforeCommitNanos - sinceNanos > 0
+        ? OptionalLong.of(commitNanos)
+        : OptionalLong.empty();
   }
 
   /** Returns the latest reason why no leader is known, or an empty string. */
@@ -363,7 +378,9 @@ final class LogRoute {
       isCommitting = leader != null && status.term() == term;
       commitOffset = status.commitOffset();
       commitNanos = context.loop.getNanoTime();
+      reportBeforeCommitNanos = reportNanos;
     }
+    reportNanos = context.loop.getNanoTime();
     if (!status.waitingFor().isEmpty()) {
       lastProblem = "node " + status.nodeId() + ": " + status.waitingFor();
     }

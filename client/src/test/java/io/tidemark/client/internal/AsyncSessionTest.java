@@ -129,6 +129,20 @@ class AsyncSessionTest {
   }
 
   @Test
+  void sendsFewRequestsInALongOutageAndResumesAfterIt() {
+    cluster.electLeader(0);
+    appendAndTakeRequest().refuse(ErrorCode.NOT_LEADER);
+    cluster.takeRequests(10_000);
+    int frameCount = cluster.getFrameCount();
+
+    cluster.takeRequests(10_000);
+    assertThat(cluster.getFrameCount() - frameCount).isLessThan(60);
+
+    cluster.electLeader(2);
+    assertThat(cluster.takeLogRequests(1300)).extracting(Request::getNodeId).containsExactly(2);
+  }
+
+  @Test
   void doesNotResendToASlowLeaderThatAnswersPings() {
     appendAndTakeRequest();
     assertThat(cluster.takeLogRequests(20_000)).isEmpty();

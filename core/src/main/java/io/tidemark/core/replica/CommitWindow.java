@@ -11,7 +11,7 @@ import java.util.Deque;
  * in bytes. See journal/decisions/420-credit.md.
  */
 final class CommitWindow {
-  static final long TARGET_DELAY_NANOS = Duration.ofMillis(10).toNanos();
+  static final long TARGET_DELAY_NANOS = Duration.ofMillis(15).toNanos();
   /** A backlog that ends within this time may be a disk stall, and says nothing about the capacity. */
   static final long MAX_STALL_NANOS = Duration.ofMillis(400).toNanos();
   static final int MIN_BYTES = 256 << 10;
@@ -21,9 +21,11 @@ final class CommitWindow {
   /** About the number of target latencies in a stall. */
   private static final int STALL_FACTOR = 24;
   /** During a backlog, the queue drains once in this many target latencies, so that one round can be timed. */
-  private static final int LATENCIES_PER_PROBE = 8;
+  private static final int LATENCIES_PER_PROBE = 16;
   /** The share of the bytes in transit that remains then. The links lose about 1.5% of their time. */
-  private static final double PROBE_SHARE = 0.75;
+  private static final double PROBE_SHARE = 0.5;
+  /** Outside a backlog, a round counts as unqueued if this much is uncommitted with it. */
+  private static final int MAX_UNQUEUED_BYTES = MIN_BYTES / 4;
 
   /** At {@code startNanos}, {@code uncommittedBytes} included the round's own, and were up to {@code ageNanos} old. */
   private record Round(long lastIndex, long endPosition, long uncommittedBytes, long ageNanos, long startNanos,
@@ -34,6 +36,8 @@ final class CommitWindow {
   private long baseLatencyNanos;
   private long lastBaseSampleNanos;
   private boolean hasUnqueuedRound;
+  /** Whether the last sample was so much lower that it probably still included a queue. */
+  private boolean isBaseLatencyFalling;
   /** The highest limits that the rounds of this period and of the previous one have shown. */
   private long currentLimitBytes;
   private long previousLimitBytes;
@@ -75,7 +79,7 @@ final class CommitWindow {
   void addRound(long lastIndex, long endPosition, long commitPosition, long nowNanos) {
     long uncommittedBytes = endPosition - commitPosition;
     boolean isUnqueued = isProbeDue(nowNanos)
-        || !backlogged && !hasUnqueuedRound && (rounds.isEmpty() || uncommittedBytes <= getLimitBytes() / 2);
+        || !backlogged && !hasUnqueuedRound && (rounds.isEmpty() || uncommittedBytes <= MAX_UNQUEUED_BYTES);
     hasUnqueuedRound |= isUnqueued;
     long ageNanos = rounds.isEmpty() ? 0 : nowNanos - rounds.getFirst().startNanos();
     rounds.add(new Round(lastIndex, endPosition, uncommittedBytes, ageNanos, nowNanos, isUnqueued));
@@ -109,7 +113,7 @@ final class CommitWindow {
   }
 
   private boolean isProbeDue(long nowNanos) {
-    long intervalNanos = isBelowMinimum() ? 0 : LATENCIES_PER_PROBE * getTargetLatencyNanos();
+    long intervalNanos = isBaseLatencyFalling || isBelowMinimum() ? 0 : LATENCIES_PER_PROBE * getTargetLatencyNanos();
     return hasLastingBacklog(nowNanos) && !hasUnqueuedRound
         && nowNanos - lastBaseSampleNanos >= Math.max(MAX_STALL_NANOS, intervalNanos);
   }
@@ -125,7 +129,8 @@ final class CommitWindow {
       baseLatencyNanos = latencyNanos;
       periodStartNanos = nowNanos;
     }
-    baseLatencyNanos = hasLastingBacklog(nowNanos) && isBelowMinimum()
+    isBaseLatencyFalling = latencyNanos < baseLatencyNanos * 3 / 4;
+    baseLatencyNanos = isBaseLatencyFalling || hasLastingBacklog(nowNanos) && isBelowMinimum()
         ? latencyNanos
         : (baseLatencyNanos + Math.min(latencyNanos, getTargetLatencyNanos())) / 2;
     lastBaseSampleNanos = nowNanos;

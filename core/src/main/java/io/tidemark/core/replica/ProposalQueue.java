@@ -12,8 +12,9 @@ import java.util.PriorityQueue;
 import java.util.Queue;
 /**
  * The proposals that wait for their entries, bounded in bytes and in time. Waiting sessions get equal shares of the
- * log's bytes, by start-time fair queueing, and a command waits for no session's backlog. A session's batches keep
- * their order, and so do commands.
+ * log's bytes, by weighted fair queueing, and a command waits for no session's backlog. A session's batches keep
+ * their order, and so do commands. The batch that would finish first under equal shares goes first, so a small one
+ * passes the large ones of any number of sessions.
  */
 final class ProposalQueue {
   /** From this size, a session can queue only one batch. */
@@ -33,13 +34,15 @@ final class ProposalQueue {
     long finishTag;
   }
 
-  private record Item(Proposal proposal, Flow flow, long startTag, long arrivalIndex, long arrivalNanos) {}
+  private record Item(Proposal proposal, Flow flow, long startTag, long finishTag, long arrivalIndex,
+      long arrivalNanos) {}
 
   private final Queue<Item> items =
-      new PriorityQueue<>(Comparator.comparingLong(Item::startTag).thenComparingLong(Item::arrivalIndex));
+      new PriorityQueue<>(Comparator.comparingLong(Item::finishTag).thenComparingLong(Item::arrivalIndex));
   private final Map<Long, Flow> flowsBySessionId = new HashMap<>();
   private final Flow commandFlow = new Flow();
   private long virtualTime;
+  private int waitingFlowCount;
   private long arrivalCount;
   private long queuedBytes;
   private long lastExpiryNanos;
@@ -71,7 +74,8 @@ final class ProposalQueue {
 
   Proposal removeNext() {
     Item item = items.remove();
-    virtualTime = item.startTag();
+    virtualTime = Math.max(virtualTime + Math.ceilDiv(computeQueuedBytes(item.proposal()), waitingFlowCount),
+        item.startTag());
     releaseItem(item);
     return item.proposal();
   }
@@ -112,14 +116,14 @@ final class ProposalQueue {
 
   private boolean addItem(Proposal proposal, Flow flow, long startTag, long nowNanos) {
     int sizeBytes = computeQueuedBytes(proposal);
-    flow.queuedCount++;
-    flow.finishTag = startTag + sizeBytes;
+    waitingFlowCount += flow.queuedCount++ == 0 ? 1 : 0;
+    flow.finishTag = flow.equals(commandFlow) ? startTag : startTag + sizeBytes;
     queuedBytes += sizeBytes;
-    return items.add(new Item(proposal, flow, startTag, arrivalCount++, nowNanos));
+    return items.add(new Item(proposal, flow, startTag, flow.finishTag, arrivalCount++, nowNanos));
   }
 
   private void releaseItem(Item item) {
-    item.flow().queuedCount--;
+    waitingFlowCount -= --item.flow().queuedCount == 0 ? 1 : 0;
     queuedBytes -= computeQueuedBytes(item.proposal());
   }
 

@@ -7,6 +7,7 @@ import io.tidemark.core.log.EntryType;
 import io.tidemark.core.state.Proposal;
 import io.tidemark.protocol.message.LogRequest;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +37,34 @@ class ProposalQueueTest {
     Proposal other = addBatches(2, 1, 100, 0).getFirst();
 
     assertThat(List.of(queue.removeNext(), queue.removeNext())).containsExactly(COMMAND, other);
+  }
+
+  /** Each busy session sends its next batch once the previous one is served. */
+  @Test
+  void servesASmallBatchBeforeARoundOfLargeOnes() {
+    LongStream.rangeClosed(1, 150).forEach(sessionId -> addBatches(sessionId, 1, 100_000, 0));
+    for (int step = 0; step < 1000; step++) {
+      Proposal quiet = addBatches(0, 1, 100, 0).getFirst();
+      int earlierCount = 0;
+      for (Proposal next = queue.removeNext(); !next.equals(quiet); next = queue.removeNext()) {
+        addBatches(((Proposal.Batch) next).append().sessionId(), 1, 100_000, 0);
+        earlierCount++;
+      }
+      assertThat(earlierCount).isLessThan(10);
+      addBatches(((Proposal.Batch) queue.removeNext()).append().sessionId(), 1, 100_000, 0);
+    }
+  }
+
+  @Test
+  void servesALongLivedSessionBesideSessionsOfOneBatch() {
+    List<Proposal> longLived = addBatches(0, 5, 1000, 0);
+    LongStream.rangeClosed(1, 10).forEach(sessionId -> addBatches(sessionId, 1, 1000, 0));
+    List<Proposal> served = LongStream.range(11, 111).mapToObj(sessionId -> {
+      addBatches(sessionId, 1, 1000, 0);
+      return queue.removeNext();
+    }).toList();
+
+    assertThat(served).containsSubsequence(longLived);
   }
 
   @Test

@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.NodeRequest;
+import io.tidemark.protocol.message.PeerMessage;
 import io.tidemark.protocol.message.PolicyCommand;
 import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
@@ -411,9 +412,10 @@ class BudgetDivisionTest extends ControllerScenario {
     moveLog(returning, List.of(1, 2, 6, 7, 8));
     cluster.awaitResult(cluster.getClient().getAsyncClient().callLeader(returning,
         new ReplicaRequest.TransferLeadership(returning.logId(), 6), TIMEOUT));
-    MessageRule isolation = cluster.getNetwork().addRule(frame -> frame
-        .findConsensusBody(returning.logId(), ConsensusMessage.AppendEntries.class).isPresent()
-        && List.of(1, 2).contains(frame.receiverId()));
+    MessageRule isolation = cluster.getNetwork().addRule(frame -> List.of(1, 2).contains(frame.receiverId())
+        && (frame.findConsensusBody(returning.logId(), ConsensusMessage.AppendEntries.class).isPresent()
+            || frame.findConsensusBody(returning.logId(), ConsensusMessage.RoutedEntries.class).isPresent()
+            || frame.message() instanceof PeerMessage.Relay || frame.message() instanceof PeerMessage.Relayed));
     commitCommand(returning, new PolicyCommand.UpdateSettings(Map.of("max-bytes", "20MiB")));
     waitUntil("the budget has grown", () -> getBudget(returning) == 20 << 20);
     appendBytes(returning, pinnedBytes);

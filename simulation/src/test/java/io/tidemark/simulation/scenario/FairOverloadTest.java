@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.SessionResponse;
 import io.tidemark.simulation.cluster.CheckedSession;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -120,12 +121,29 @@ class FairOverloadTest extends Scenario {
     busiestAppends.forEach(cluster::awaitResult);
   }
 
-  /** The record waits for its turn behind the first batches of the other sessions. */
+  /** Its turn comes once each of the other sessions has had as many bytes. */
+  @Test
+  void keepsASessionWhoseLargeRecordWaitsLongerThanItsTimeout() {
+    limitCapacity(3e6);
+    Duration timeout = ofSeconds(5);
+    List<CheckedSession> sessions = Stream.generate(() -> openSession(ClientOptions.builder())).limit(40).toList();
+    CheckedSession late = openSession(ClientOptions.builder().appendTimeout(timeout));
+    var backlog = sessions.stream().flatMap(session -> startAppends(session, 8).stream()).toList();
+    cluster.runFor(NORMAL_LATENCY);
+    CompletableFuture<Long> append = late.append(LogRequest.NO_NUMBER, new byte[6 * RECORD_BYTES]);
+
+    cluster.runFor(timeout.plusSeconds(1));
+    assertThat(append).isNotDone();
+    cluster.awaitResult(append);
+    backlog.forEach(cluster::awaitResult);
+  }
+
+  /** The timeout ends before two reports can show that the record waits for its turn. */
   @Test
   void namesTheOverloadIfASessionTimesOutWhileTheLogCommits() {
     limitCapacity(3e6);
     List<CheckedSession> sessions = Stream.generate(() -> openSession(ClientOptions.builder())).limit(40).toList();
-    CheckedSession late = openSession(ClientOptions.builder().appendTimeout(OBSERVATION_TIME));
+    CheckedSession late = openSession(ClientOptions.builder().appendTimeout(ofMillis(1500)));
     var backlog = sessions.stream().flatMap(session -> startAppends(session, 5).stream()).toList();
     cluster.runFor(NORMAL_LATENCY);
     CompletableFuture<Long> append = startAppends(late, 1).getFirst();
