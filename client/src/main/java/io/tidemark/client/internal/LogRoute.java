@@ -89,6 +89,8 @@ final class LogRoute {
   /** False until a replica has answered after the loss of a leader. That answer is immediate, and gives the reason. */
   private boolean hasReport;
   private String lastProblem = "";
+  /** The last reason of a failed replica since the last commit. The elections that it causes must not hide it. */
+  private String replicaFailure = "";
   private boolean overloaded;
   /** The highest commit offset that a replica has reported, and when; and whether this leader has moved it. */
   private long commitOffset;
@@ -161,9 +163,12 @@ final class LogRoute {
         : OptionalLong.empty();
   }
 
-  /** Returns the latest reason why no leader is known, or an empty string. */
+  /** Returns the latest reason why no leader is known and any earlier failure of a replica, or an empty string. */
   String getLastProblem() {
-    return lastProblem;
+    if (replicaFailure.isEmpty() || replicaFailure.equals(lastProblem)) {
+      return lastProblem;
+    }
+    return (lastProblem.isEmpty() ? "" : lastProblem + "; ") + "earlier, " + replicaFailure;
   }
 
   /**
@@ -244,6 +249,7 @@ final class LogRoute {
 
   /** Counts an acknowledged batch. A busy log's client keeps connections to all replicas that may lead next. */
   void countAcknowledgement() {
+    replicaFailure = "";
     if (++acknowledgedBatchCount % BATCHES_PER_STANDBY_PING == 0) {
       streamPossibleSuccessors()
           .forEach(node -> context.connections.send(node.address(), new NodeRequest.Ping(), List.of(),
@@ -383,6 +389,9 @@ final class LogRoute {
     reportNanos = context.loop.getNanoTime();
     if (!status.waitingFor().isEmpty()) {
       lastProblem = "node " + status.nodeId() + ": " + status.waitingFor();
+      if (status.state() == ReplicaStatus.State.FAILED) {
+        replicaFailure = lastProblem;
+      }
     }
     // Followers name a dead leader until they notice its death, so a lost leader has to speak for itself.
     boolean isCredible = status.term() > term || leader == null && status.leaderId() == status.nodeId();
