@@ -24,9 +24,9 @@ import org.jspecify.annotations.Nullable;
  * Counts one replica's state in the node's {@link StateBudget}, and tells a leader how to keep within it.
  *
  * <p>
- * A log within its equal share is never restricted. While the node exceeds its budget, the other logs forget what only
- * serves late retries. Near twice the budget they also expire their least recently used anonymous sessions and Kafka
- * producers, which may never close. At twice the budget they refuse any growth.
+ * A log within its equal share, and within 7/8 of the budget, is never restricted. While the node exceeds its budget,
+ * the other logs forget what only serves late retries. Near twice the budget they also expire their least recently used
+ * anonymous sessions and Kafka producers, which may never close. At twice the budget they refuse any growth.
  */
 final class StateMemory {
   /** Per log, whatever the node's budget: the whole windows of 256 sessions in which every condition is refused. */
@@ -218,9 +218,10 @@ final class StateMemory {
     if (counts.refusalCount() > MAX_REFUSAL_COUNT) {
       return Optional.of(Kind.REFUSAL);
     }
-    // The last eighth of a limit is left to the commands that arrive until the next measurement.
+    // The last eighth of a limit is left to the commands that arrive until the next measurement, also if the
+    // log is the node's only one, whose share is the whole limit.
     boolean isShortage = hasDelayedCommand || isExhausted(0) || budget.isShortage(measuredBytes)
-        || measuredBytes > budget.getLimitBytes() / 8 * 7 && measuredBytes > budget.getShareBytes();
+        || measuredBytes > budget.getLimitBytes() / 8 * 7;
     if (!isShortage && (measuredBytes <= budget.getShareBytes() || budget.getUsedBytes() <= budget.getLimitBytes())) {
       return Optional.empty();
     }
