@@ -43,6 +43,8 @@ public final class BlockScheduler {
   private static final long REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long PEER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+  /** Outlasts a retransmission timeout of TCP, which a full link causes. */
+  private static final long MAX_BACKLOG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_TIMEOUT_DOUBLING_COUNT = 6;
   /** Peers that disagree about the members can wait for each other. */
   private static final int MAX_WAITING_PEER_COUNT = 2;
@@ -272,7 +274,7 @@ public final class BlockScheduler {
     int sourceWindowCount = windowCount / Math.max(1, Math.min(MAX_WINDOW_SHARE_COUNT, sources.size()));
     // The earliest units are repeated outside the window, since they hold up all others.
     for (Unit unit : units) {
-      if (unit.fetch == null || unit.fetch.isOverdue || unit.fetch.source.isStalled) {
+      if (unit.fetch == null || unit.fetch.isOverdue || unit.fetch.source.isStalled && unit.fetch.dueNanos == NOT_DUE) {
         assignUnit(unit, unit.position < endPosition ? windowCount : sourceWindowCount);
       }
     }
@@ -336,6 +338,10 @@ public final class BlockScheduler {
     long idleNanos = IDLE_TIMEOUT_NANOS + 2 * meanLatencyNanos;
     long evidenceNanos =
         runNanos - lastPartNanos > idleNanos ? Math.max(answeredDueNanos, runNanos - idleNanos) : answeredDueNanos;
+    // While the link has a backlog to carry, a repetition only takes its bandwidth.
+    long backlogBytes = Math.min(endPosition - plannedPosition, MAX_WINDOW_BYTES);
+    evidenceNanos -= (long) (MAX_BACKLOG_WAIT_NANOS
+        * Math.min(1, Math.max(0, backlogBytes) / (1.0 + receiveRate.estimateBytes(MAX_BACKLOG_WAIT_NANOS))));
     for (Unit unit : units) {
       Fetch fetch = unit.fetch;
       if (fetch == null || unit.position >= endPosition) {

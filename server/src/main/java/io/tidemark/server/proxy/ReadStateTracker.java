@@ -1,5 +1,7 @@
 package io.tidemark.server.proxy;
 
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.state.LeaderEpochIndex;
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadStateTracker {
   /** Below the time for which a client waits for a subscription to open. */
   static final Duration BARRIER_TIMEOUT = Duration.ofMillis(1_500);
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReadStateTracker.class);
   /** How long after its arrival a state is used for reads, unless the next query has been sent by then. */
   private static final long MAX_STATE_AGE_NANOS = Duration.ofMillis(100).toNanos();
 
@@ -48,6 +51,7 @@ final class ReadStateTracker {
   private long receivedOffset;
   private long receivedLeaderEpochId;
   private boolean querying;
+  private boolean hasWarnedOfOldNode;
   private boolean closed;
 
   /**
@@ -170,6 +174,11 @@ final class ReadStateTracker {
                     answer.endOffset())));
             checkBarriers();
           } else {
+            if (response instanceof ReadResponse.ReadState && !closed && !hasWarnedOfOldNode) {
+              hasWarnedOfOldNode = true;
+              LOGGER.warn("cannot serve log {}, whose replica runs release 0.4.0 or earlier; upgrade the nodes first",
+                  location.name());
+            }
             if (error != null && !Failures.isTransient(Failures.unwrapFailure(error))) {
               onEnded.accept(Failures.unwrapFailure(error));
             }

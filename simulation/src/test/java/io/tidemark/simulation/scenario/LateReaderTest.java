@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
 
 /** Readers that have fallen behind their proxy's cache, on links of which none carries the stream. */
 @Tag("long")
-class LateReaderTest extends StripedReadScenario {
+class LateReaderTest extends ProxyLoadScenario {
   private static final int READER_COUNT = 6;
   private static final double STREAM_BYTES_PER_SECOND = 15e6;
 

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("long")
-class ProxyRecoveryTest extends StripedReadScenario {
+class ProxyRecoveryTest extends ProxyLoadScenario {
   ProxyRecoveryTest() {
     super(Environment.NETWORK_NAMESPACES);
   }

@@ -6,8 +6,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 @Tag("long")
-class StripedReadTest extends StripedReadScenario {
-  StripedReadTest() {
+class BusyLogReadTest extends ProxyLoadScenario {
+  BusyLogReadTest() {
     super(Environment.NETWORK_NAMESPACES);
   }
 

@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Readers of a log whose rate exceeds the bandwidth of most links. */
-abstract class StripedReadScenario extends LoadScenario {
+abstract class ProxyLoadScenario extends LoadScenario {
   private static final int RECORDS_PER_MILLI = 15;
   private static final int SAMPLE_INTERVAL_MILLIS = 2;
 
@@ -25,7 +25,7 @@ abstract class StripedReadScenario extends LoadScenario {
   private final double streamBytesPerMilli;
   private long replicaBytes;
 
-  StripedReadScenario(Environment environment) {
+  ProxyLoadScenario(Environment environment) {
     super(environment);
     streamBytesPerMilli = 150e3 * environment.scale;
     cluster.getNetwork().addObserver(frame -> {
