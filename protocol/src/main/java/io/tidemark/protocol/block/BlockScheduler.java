@@ -37,8 +37,8 @@ public final class BlockScheduler {
   /** The number of sources that can fill the window. */
   private static final int MAX_WINDOW_SHARE_COUNT = 8;
   private static final long LOOKAHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-  /** A peer that is further behind is not about to fetch the same units. */
-  private static final long MAX_PEER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** A peer that is further behind is not about to fetch the same units. Its announcement can be 150 ms old. */
+  private static final long MAX_PEER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   /** A peer may wait for a replica, and gets the time to replace that itself. */
   private static final long REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long PEER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(90);

@@ -267,7 +267,7 @@ final class ProxyFleet {
           if (tickCount % 25 == 0) {
             reviewSources(running);
           }
-          if (tickCount % 5 == 0) {
+          if (tickCount % 10 == 0) {
             clients.forEach(this::announceRange);
           }
           queueUpdate();

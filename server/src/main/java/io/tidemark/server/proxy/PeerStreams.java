@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * never fetches anything for a peer. Each peer checks the history, the floor and the rights for its own readers.
  */
 final class PeerStreams {
+  /** An announcement shares the packet of a part, unless a peer gets none for twice this time. */
   private static final long ANNOUNCEMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   /** Far above what a peer's window leaves in the queue. */
   private static final long MAX_QUEUED_BYTES = 16 << 20;
@@ -100,7 +101,13 @@ final class PeerStreams {
       loop.schedule(ANNOUNCEMENT_INTERVAL_NANOS, () -> {
         announcementScheduled = false;
         List<BlockRange> ranges = parts.listRanges();
-        streams.forEach(stream -> stream.announceRanges(ranges));
+        for (Stream stream : streams) {
+          if (stream.isAnnouncementOlderThan(2 * ANNOUNCEMENT_INTERVAL_NANOS)) {
+            stream.announceRanges(ranges);
+          } else if (!ranges.equals(stream.announcedRanges)) {
+            scheduleAnnouncement();
+          }
+        }
       });
     }
   }
@@ -128,6 +135,9 @@ final class PeerStreams {
           new ReadResponse.BlockData(fetch.id(), found.part(), parts.getEndOffset(), parts.getEndPosition()),
           List.of(found.batches()));
       position = found.part().endPosition();
+      if (stream.isAnnouncementOlderThan(ANNOUNCEMENT_INTERVAL_NANOS / 2)) {
+        stream.announceRanges(parts.listRanges());
+      }
     }
   }
 
@@ -153,6 +163,7 @@ final class PeerStreams {
     private final long requestId;
     private final Map<Long, Fetch> fetches = new HashMap<>();
     private List<BlockRange> announcedRanges = List.of();
+    private long announcedNanos = loop.getNanoTime();
 
     private Stream(Connection connection, long requestId) {
       this.connection = connection;
@@ -196,9 +207,14 @@ final class PeerStreams {
       connection.send(requestId, new ReadResponse.FetchRefused(fetch.id(), NOT_CACHED));
     }
 
+    private boolean isAnnouncementOlderThan(long ageNanos) {
+      return loop.getNanoTime() - announcedNanos >= ageNanos;
+    }
+
     private void announceRanges(List<BlockRange> ranges) {
       if (!ranges.equals(announcedRanges) && connection.getQueuedBytes() <= MAX_QUEUED_BYTES) {
         announcedRanges = ranges;
+        announcedNanos = loop.getNanoTime();
         connection.send(requestId, new ReadResponse.BlockRanges(ranges));
       }
     }
