@@ -55,6 +55,11 @@ public final class BlockFetcher {
     /** Reports how far the log reaches at a source. */
     default void onEndOffset(long endOffset) {}
 
+    /** Returns whether more urgent traffic needs the host's link. */
+    default boolean shouldYield() {
+      return false;
+    }
+
     /** Returns whether a replica has said that the leadership of a peer's {@code part} wrote its last offset. */
     default boolean isConfirmed(BlockPart part) {
       return false;
@@ -232,6 +237,7 @@ public final class BlockFetcher {
     if (scheduler != null) {
       long fetchLimitPosition = Math.min(limitPosition, position + MAX_EARLY_BYTES);
       scheduler.setRanking(ranking);
+      scheduler.setYielding(listener.shouldYield());
       scheduler.scheduleFetches(fetchLimitPosition, nowNanos);
       hasDueUnits = scheduler.hasDueUnits(fetchLimitPosition);
     }

@@ -36,6 +36,7 @@ public final class BlockScheduler {
   private static final long MAX_WINDOW_BYTES = 32 << 20;
   /** The number of sources that can fill the window. */
   private static final int MAX_WINDOW_SHARE_COUNT = 8;
+  private static final int YIELDING_WINDOW_COUNT = 2;
   private static final long LOOKAHEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   /** A peer that is further behind is not about to fetch the same units. Its announcement can be 150 ms old. */
   private static final long MAX_PEER_LAG_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -43,15 +44,12 @@ public final class BlockScheduler {
   private static final long REPLICA_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
   private static final long PEER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(90);
   private static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-  /** Outlasts a retransmission timeout of TCP, which a full link causes. */
-  private static final long MAX_BACKLOG_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final int MAX_TIMEOUT_DOUBLING_COUNT = 6;
   /** Peers that disagree about the members can wait for each other. */
   private static final int MAX_WAITING_PEER_COUNT = 2;
   /** A source whose latency exceeds twice the mean by this much is avoided, until its estimate has decayed. */
   private static final long SLOW_SOURCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final double LATENCY_DECAY_NANOS = TimeUnit.SECONDS.toNanos(4);
-  private static final long MIN_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long NOT_DUE = -1;
 
   /** Sends the scheduler's messages. It must not call the scheduler. */
@@ -102,6 +100,8 @@ public final class BlockScheduler {
     private final Source source;
     private final Unit unit;
     private long dueNanos = NOT_DUE;
+    /** Whether all of the unit existed when it became due. */
+    private boolean isForCompleteUnit;
     /** Whether the unit was complete at a source when it was sent, so that its latency includes a round trip. */
     private boolean measuresRoundTrip;
     /** An overdue request stays open, since its answer shows that the source is back. */
@@ -124,6 +124,7 @@ public final class BlockScheduler {
   private final RateMeter receiveRate;
   private final RateMeter logRate;
   private @Nullable PeerRanking ranking;
+  private boolean isYielding;
   private long plannedPosition;
   private long endPosition;
   private long receivedBytes;
@@ -152,6 +153,11 @@ public final class BlockScheduler {
   /** Sets the ranks of the peers. Without any, no peer is asked for a unit that it lacks. */
   public void setRanking(@Nullable PeerRanking newRanking) {
     ranking = newRanking;
+  }
+
+  /** Sets whether more urgent traffic needs the host's link, so that only a few requests may be open. */
+  public void setYielding(boolean yielding) {
+    isYielding = yielding;
   }
 
   /** Adds a source whose stream has opened. */
@@ -203,7 +209,8 @@ public final class BlockScheduler {
     if (sizeBytes > 0) {
       recordLatency(fetch);
     }
-    fetch.dueNanos = NOT_DUE;
+    // The further parts of a complete unit are no later requests.
+    fetch.dueNanos = fetch.isForCompleteUnit ? fetch.dueNanos : NOT_DUE;
     fetch.measuresRoundTrip = false;
     Unit unit = fetch.unit;
     unit.position = Math.max(unit.position, partEndPosition);
@@ -272,6 +279,7 @@ public final class BlockScheduler {
     int windowCount = (int) (Math.min(MAX_WINDOW_BYTES, Math.max(MIN_WINDOW_BYTES,
         Math.max(receiveRate.estimateBytes(windowNanos), logRate.estimateBytes(windowNanos)))) / UNIT_BYTES);
     int sourceWindowCount = windowCount / Math.max(1, Math.min(MAX_WINDOW_SHARE_COUNT, sources.size()));
+    int maxDueCount = isYielding ? YIELDING_WINDOW_COUNT : windowCount;
     // The earliest units are repeated outside the window, since they hold up all others.
     for (Unit unit : units) {
       if (unit.fetch == null || unit.fetch.isOverdue || unit.fetch.source.isStalled && unit.fetch.dueNanos == NOT_DUE) {
@@ -284,7 +292,7 @@ public final class BlockScheduler {
     if (plannedPosition > endPosition + lookaheadBytes * 2 / 3) {
       return;
     }
-    while (plannedPosition < Math.min(limitPosition, endPosition + lookaheadBytes) && dueCount < windowCount) {
+    while (plannedPosition < Math.min(limitPosition, endPosition + lookaheadBytes) && dueCount < maxDueCount) {
       var unit = new Unit(plannedPosition);
       if (!assignUnit(unit, sourceWindowCount)) {
         return;
@@ -314,6 +322,11 @@ public final class BlockScheduler {
     lastCallNanos = nowNanos;
   }
 
+  private void markDue(Fetch fetch) {
+    fetch.dueNanos = runNanos;
+    fetch.isForCompleteUnit = fetch.unit.endPosition <= endPosition;
+  }
+
   private void recordLatency(Fetch fetch) {
     long latencyNanos = fetch.dueNanos == NOT_DUE ? 0 : runNanos - fetch.dueNanos;
     answeredDueNanos = Math.max(answeredDueNanos, runNanos - latencyNanos);
@@ -338,17 +351,13 @@ public final class BlockScheduler {
     long idleNanos = IDLE_TIMEOUT_NANOS + 2 * meanLatencyNanos;
     long evidenceNanos =
         runNanos - lastPartNanos > idleNanos ? Math.max(answeredDueNanos, runNanos - idleNanos) : answeredDueNanos;
-    // While the link has a backlog to carry, a repetition only takes its bandwidth.
-    long backlogBytes = Math.min(endPosition - plannedPosition, MAX_WINDOW_BYTES);
-    evidenceNanos -= (long) (MAX_BACKLOG_WAIT_NANOS
-        * Math.min(1, Math.max(0, backlogBytes) / (1.0 + receiveRate.estimateBytes(MAX_BACKLOG_WAIT_NANOS))));
     for (Unit unit : units) {
       Fetch fetch = unit.fetch;
       if (fetch == null || unit.position >= endPosition) {
         continue;
       }
       if (fetch.dueNanos == NOT_DUE) {
-        fetch.dueNanos = runNanos;
+        markDue(fetch);
       }
       long timeoutNanos = (fetch.source.isReplica ? REPLICA_TIMEOUT_NANOS : PEER_TIMEOUT_NANOS) + 2 * meanLatencyNanos;
       if (!fetch.isOverdue
@@ -378,7 +387,7 @@ public final class BlockScheduler {
     cancelLatestFetch(unit);
     var fetch = new Fetch(++lastFetchId, source, unit);
     if (unit.position < endPosition) {
-      fetch.dueNanos = runNanos;
+      markDue(fetch);
       fetch.measuresRoundTrip = holder != null || source.isReplica && unit.endPosition <= source.endPosition;
       source.dueCount++;
       dueCount++;
@@ -440,8 +449,7 @@ public final class BlockScheduler {
     long bestCost = Long.MAX_VALUE;
     for (int index = 0; index < replicas.size(); index++) {
       Source replica = replicas.get((int) ((firstIndex + index) % replicas.size()));
-      long cost =
-          isBacklog && !isSlow(replica) ? 0 : (replica.fetches.size() + 1) * (replica.latencyNanos + MIN_LATENCY_NANOS);
+      long cost = (isSlow(replica) ? Integer.MAX_VALUE : 0L) + (isBacklog ? 0 : replica.fetches.size());
       if (isUsable(replica, unit, sourceWindowCount) && cost < bestCost) {
         best = replica;
         bestCost = cost;

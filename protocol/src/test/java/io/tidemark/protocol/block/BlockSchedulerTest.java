@@ -95,6 +95,23 @@ class BlockSchedulerTest {
     assertFleet(fleet, 250, 1.4);
   }
 
+  @Test
+  void lateHostRepeatsNothingForTheLossesOnItsFullLink() {
+    ProxyFleet fleet = startFleet(15, 0.1, 1);
+    Host late = fleet.proxies.get(0);
+    late.pause();
+    fleet.run(10_000, List.of());
+    late.startLosingPackets();
+    late.resume();
+    fleet.run(1_000, List.of());
+    fleet.startMeasurement();
+
+    fleet.run(10_000, List.of());
+
+    assertThat(fleet.getMaxReceivedCopies()).isLessThan(1.01);
+    assertThat(late.getLagMillis()).isLessThan(5_000);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void fewHostsUseTheReplicasWhereTheirOwnLinksAreTooSlow(int proxyCount) {

@@ -157,6 +157,7 @@ final class ProxyFleet {
     private Set<PeerRanking.Member> knownMembers = Set.of();
     private List<Host> neighbors = List.of();
     private boolean isPaused;
+    private boolean losesPackets;
     private long stopNanos;
     private boolean updateQueued;
     private long startPosition;
@@ -185,6 +186,11 @@ final class ProxyFleet {
 
     void limitIngress(double bytesPerSecond) {
       ingress.bytesPerNano = bytesPerSecond / 1e9;
+    }
+
+    /** Makes one in a hundred parts to this host hold up its connection for TCP's lowest retransmission timeout. */
+    void startLosingPackets() {
+      losesPackets = true;
     }
 
     void pause() {
@@ -251,6 +257,9 @@ final class ProxyFleet {
       long sizeBytes = payloadBytes + HEADER_BYTES;
       sentBytes += payloadBytes;
       Queueing link = links.computeIfAbsent(receiver, unused -> new Queueing(random.nextDouble(60e6, 130e6) * scale));
+      if (receiver.losesPackets && payloadBytes > 0 && random.nextInt(100) == 0) {
+        link.busyUntilNanos = Math.max(nowNanos, link.busyUntilNanos) + 200 * MILLI;
+      }
       long sentNanos = Math.max(link.reserve(sizeBytes, nowNanos), egress.reserve(sizeBytes, nowNanos));
       schedule(sentNanos - nowNanos + ONE_WAY_NANOS,
           () -> schedule(receiver.ingress.reserve(sizeBytes, nowNanos) - nowNanos, () -> receiver.runTask(() -> {
@@ -363,8 +372,13 @@ final class ProxyFleet {
         return rest;
       }
       long sourceEnd = position;
-      send(stream, stream.client, partEnd - rest.position(),
-          () -> stream.client.receivePart(request, rest.position(), partEnd, sourceEnd));
+      // A holder has a unit in the parts in which it was committed.
+      long maxPartBytes = (long) (250e3 * scale);
+      for (long from = rest.position(); from < partEnd; from += maxPartBytes) {
+        var part = new Rest(from, Math.min(partEnd, from + maxPartBytes));
+        send(stream, stream.client, part.endPosition() - from,
+            () -> stream.client.receivePart(request, part.position(), part.endPosition(), sourceEnd));
+      }
       return new Rest(partEnd, rest.endPosition());
     }
 

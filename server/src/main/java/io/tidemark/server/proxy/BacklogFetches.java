@@ -1,5 +1,9 @@
 package io.tidemark.server.proxy;
 
+import io.tidemark.protocol.Partitions;
+import java.util.Comparator;
+import java.util.Map;
+import java.util.stream.Collectors;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.BlockFetcher;
 import io.tidemark.protocol.block.BlockPart;
@@ -26,31 +30,36 @@ import org.jspecify.annotations.Nullable;
 final class BacklogFetches {
   /** Each can hold two records of the largest size outside the cache. */
   private static final int MAX_FETCH_COUNT = 8;
+  /** For all partitions of a log together. */
+  private static final int MAX_STALLED_COUNT_PER_LOG = 32;
   private static final long MAX_READ_AHEAD_BYTES = 32 << 20;
   private static final long TURN_BYTES = 8 << 20;
   /** Old records delay the new ones on the host's link by about this much. */
   private static final long QUEUE_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
+  private static final long MAX_NEW_RECORD_LAG_MILLIS = 70;
   private static final long YIELD_TICK_COUNT = 2;
   private static final long IDLE_TICK_COUNT = ReadProxy.countTicks(5);
 
   /** {@code onDone} gets a failure, or nothing once the reader should look again. */
-  private record Waiter(LogBlocks log, long offset, Consumer<Optional<Failure>> onDone) {}
+  private record Waiter(LogBlocks log, String logName, long offset, Consumer<Optional<Failure>> onDone) {}
 
   private final AsyncClient client;
   private final BlockCache cache;
   private final BooleanSupplier isMemoryLow;
   private final List<Fetch> fetches = new ArrayList<>();
   private final Deque<Waiter> queuedWaiters = new ArrayDeque<>();
+  private long yieldEndNanos;
 
   BacklogFetches(AsyncClient client, BlockCache cache, BooleanSupplier isMemoryLow) {
     this.client = client;
     this.cache = cache;
     this.isMemoryLow = isMemoryLow;
+    yieldEndNanos = client.getEventLoop().getNanoTime();
   }
 
   /** Fetches the record at {@code offset}. Calls back in a later task, unless the log is closed first. */
   void awaitRecord(LogBlocks log, long offset, Consumer<Optional<Failure>> onDone) {
-    var waiter = new Waiter(log, offset, onDone);
+    var waiter = new Waiter(log, Partitions.getLogName(log.getLocation().name()), offset, onDone);
     if (!tryJoinFetch(waiter)) {
       queuedWaiters.add(waiter);
       startFetches();
@@ -80,6 +89,14 @@ final class BacklogFetches {
     startFetches();
   }
 
+  /** Gives the host's link to a log's new records, which {@code fetcher} receives, if those are late. */
+  void yieldIfLate(BlockFetcher fetcher) {
+    if (!fetches.isEmpty() && fetcher.getLagBytes() > Math.max(Blocks.SIZE_BYTES,
+        fetcher.getLogBytesPerSecond() * MAX_NEW_RECORD_LAG_MILLIS / 1000)) {
+      yieldEndNanos = client.getEventLoop().getNanoTime() + QUEUE_NANOS;
+    }
+  }
+
   void onTick() {
     for (Fetch fetch : List.copyOf(fetches)) {
       fetch.idleTickCount++;
@@ -99,6 +116,7 @@ final class BacklogFetches {
   private boolean tryJoinFetch(Waiter waiter) {
     for (Fetch fetch : fetches) {
       if (fetch.log.equals(waiter.log()) && fetch.getFetcher().getOffset() == waiter.offset() && !fetch.isFinished) {
+        fetch.idleTickCount = fetch.waiters.isEmpty() ? 0 : fetch.idleTickCount;
         fetch.waiters.add(waiter);
         fetch.extendLimit(fetch.getFetcher().getPosition());
         return true;
@@ -107,31 +125,41 @@ final class BacklogFetches {
     return false;
   }
 
+  /** Starts the longest waiting fetch of the logs that have the fewest, for as long as there is room. */
   private void startFetches() {
-    while (!queuedWaiters.isEmpty()) {
-      Waiter waiter = queuedWaiters.element();
-      if (waiter.log().containsOffset(waiter.offset())) {
-        notifyWaiter(waiter, Optional.empty());
-      } else if (!tryJoinFetch(waiter)) {
-        if (!makeRoom()) {
-          return;
-        }
-        fetches.add(new Fetch(waiter));
+    while (!queuedWaiters.isEmpty() && (hasRoom() || fetches.stream().anyMatch(Fetch::mayYield))) {
+      Map<String, Long> stalledCounts =
+          fetches.stream().filter(Fetch::isStalled).collect(Collectors.groupingBy(fetch -> fetch.logName, Collectors.counting()));
+      Map<String, Long> fetchCounts = fetches.stream().collect(Collectors.groupingBy(fetch -> fetch.logName, Collectors.counting()));
+      Optional<Waiter> next = queuedWaiters.stream()
+          .filter(waiter -> stalledCounts.getOrDefault(waiter.logName(), 0L) < MAX_STALLED_COUNT_PER_LOG)
+          .min(Comparator.comparingLong(waiter -> fetchCounts.getOrDefault(waiter.logName(), 0L)));
+      if (next.isEmpty()) {
+        return;
       }
-      queuedWaiters.remove();
+      queuedWaiters.remove(next.get());
+      if (next.get().log().containsOffset(next.get().offset())) {
+        notifyWaiter(next.get(), Optional.empty());
+      } else {
+        makeRoom();
+        fetches.add(new Fetch(next.get()));
+        queuedWaiters.removeIf(this::tryJoinFetch);
+      }
     }
   }
 
-  private boolean makeRoom() {
-    if (fetches.size() < (isMemoryLow.getAsBoolean() ? 1 : MAX_FETCH_COUNT)) {
-      return true;
+  /** A stalled fetch holds no records, and must not keep other logs waiting for its archive or its replicas. */
+  private boolean hasRoom() {
+    return fetches.stream().filter(fetch -> !fetch.isStalled()).count() < (isMemoryLow.getAsBoolean() ? 1 : MAX_FETCH_COUNT);
+  }
+
+  private void makeRoom() {
+    if (!hasRoom()) {
+      fetches.stream().filter(Fetch::mayYield).findFirst().ifPresent(fetch -> {
+        fetch.close();
+        queuedWaiters.addAll(fetch.waiters);
+      });
     }
-    Optional<Fetch> yielding = fetches.stream().filter(Fetch::mayYield).findFirst();
-    yielding.ifPresent(fetch -> {
-      fetch.close();
-      queuedWaiters.addAll(fetch.waiters);
-    });
-    return yielding.isPresent();
   }
 
   private void notifyWaiter(Waiter waiter, Optional<Failure> failure) {
@@ -140,6 +168,7 @@ final class BacklogFetches {
 
   private final class Fetch {
     private final LogBlocks log;
+    private final String logName;
     private final long startOffset;
     private final Upstream upstream;
     /** The readers of the fetcher's next offset. */
@@ -155,9 +184,11 @@ final class BacklogFetches {
 
     Fetch(Waiter waiter) {
       log = waiter.log();
+      logName = waiter.logName();
       startOffset = waiter.offset();
       waiters.add(waiter);
       upstream = log.openUpstream(client, startOffset, FetchBlocks.AT_OFFSET, QUEUE_NANOS, this::onCached, this::fail);
+      upstream.yieldWhile(() -> client.getEventLoop().getNanoTime() - yieldEndNanos < 0);
       getFetcher().setLimitPosition(0);
     }
 
@@ -173,6 +204,10 @@ final class BacklogFetches {
       if (!isFinished && getFetcher().getPosition() >= 0) {
         getFetcher().setLimitPosition(Math.max(getFetcher().getLimitPosition(), readPosition + readAheadBytes));
       }
+    }
+
+    private boolean isStalled() {
+      return !waiters.isEmpty() && idleTickCount >= YIELD_TICK_COUNT;
     }
 
     private boolean mayYield() {

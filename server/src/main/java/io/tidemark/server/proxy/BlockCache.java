@@ -26,8 +26,10 @@ final class BlockCache {
   private static final int MIN_SEGMENT_COUNT = 16;
   /** A peer that is further behind reads from the replicas. A smaller load thus takes less memory. */
   private static final long MAX_AGE_TICK_COUNT = ReadProxy.countTicks(60);
-  /** A view keeps its whole segment allocated while a reader is paused, so fewer bytes are copied instead. */
-  private static final int MIN_VIEW_BYTES = 16 << 10;
+  /** A view keeps its whole segment allocated while a reader is paused, so a smaller share is copied instead. */
+  private static final int MIN_VIEW_DIVISOR = 16;
+  /** Everything is copied while views keep this share of the memory allocated. */
+  private static final int MAX_PINNED_DIVISOR = 4;
   private static final int MAX_CHUNK_BYTES = 512 << 10;
   private static final int MAX_READ_ENTRY_COUNT = 4_096;
   /** A segment with a smaller share of needed bytes is cheaper to fetch again than to write. */
@@ -110,8 +112,8 @@ final class BlockCache {
   }
 
   /** Returns whether all readers of {@code entry} get views of the same memory. */
-  static boolean isShared(Entry entry) {
-    return entry.segment().memory != null && entry.sizeBytes() >= MIN_VIEW_BYTES;
+  boolean isShared(Entry entry) {
+    return entry.segment().memory != null && allowsView(entry.sizeBytes());
   }
 
   /**
@@ -193,13 +195,19 @@ final class BlockCache {
     return Objects.requireNonNull(segment.memory);
   }
 
+  private boolean allowsView(int sizeBytes) {
+    // A part that fills a segment keeps nothing else allocated.
+    return sizeBytes >= segmentBytes || sizeBytes >= segmentBytes / MIN_VIEW_DIVISOR
+        && (long) pinnedBuffers.size() * segmentBytes < limitBytes / MAX_PINNED_DIVISOR;
+  }
+
   private ByteBuf retainBytes(Entry first, Entry last) {
     ByteBuf memory = getMemory(first.segment());
     int sizeBytes = last.getEndIndex() - first.index();
     if (sizeBytes == 0) {
       return Unpooled.EMPTY_BUFFER;
     }
-    return sizeBytes >= MIN_VIEW_BYTES
+    return allowsView(sizeBytes)
         ? memory.slice(first.index(), sizeBytes).retain()
         : allocator.directBuffer(sizeBytes, sizeBytes).writeBytes(memory, first.index(), sizeBytes);
   }

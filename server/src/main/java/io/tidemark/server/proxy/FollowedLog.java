@@ -1,5 +1,6 @@
 package io.tidemark.server.proxy;
 
+import io.tidemark.client.internal.BlockFetcher;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.watermark.Floor;
 import io.tidemark.protocol.ErrorCode;
@@ -274,7 +275,7 @@ final class FollowedLog implements RecordSource {
   @Override
   public boolean hasSingleCopy(long offset) {
     Segment.Entry entry = blocks.getIndex().findByOffset(offset);
-    return entry != null && BlockCache.isShared(entry);
+    return entry != null && context.cache().isShared(entry);
   }
 
   @Override
@@ -357,8 +358,9 @@ final class FollowedLog implements RecordSource {
       return;
     }
     BlockPart part = entry.part();
-    if (fanOut.hasSubscriptions()
-        && Objects.requireNonNull(upstream).getFetcher().getLagBytes() <= MAX_PUSHED_LAG_BYTES) {
+    BlockFetcher fetcher = Objects.requireNonNull(upstream).getFetcher();
+    context.backlogFetches().yieldIfLate(fetcher);
+    if (fanOut.hasSubscriptions() && fetcher.getLagBytes() <= MAX_PUSHED_LAG_BYTES) {
       fanOut.addRecords(new RecordChunk(part.firstOffset(), part.endOffset(), part.leaderEpochId(),
           context.cache().retainBatches(entry)), entry.sizeBytes());
     }

@@ -1,5 +1,6 @@
 package io.tidemark.server.proxy;
 
+import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.BlockFetcher;
@@ -18,6 +19,7 @@ final class Upstream implements BlockFetcher.Listener {
   private final Consumer<Failure> onFailure;
   /** From here to the fetcher's position, all parts are in memory. */
   private long fromPosition = Long.MAX_VALUE;
+  private BooleanSupplier shouldYield = () -> false;
 
   Upstream(LogBlocks blocks, AsyncClient client, long offset, long leaderEpochId, long queueNanos,
       Consumer<Entry> onCached, Consumer<Failure> onFailure) {
@@ -29,6 +31,11 @@ final class Upstream implements BlockFetcher.Listener {
 
   BlockFetcher getFetcher() {
     return fetcher;
+  }
+
+  /** Leaves most of the host's link to others while {@code condition} holds. */
+  void yieldWhile(BooleanSupplier condition) {
+    shouldYield = condition;
   }
 
   /** Returns what the peers may ask for, once the fetcher's position is known. */
@@ -62,6 +69,11 @@ final class Upstream implements BlockFetcher.Listener {
   @Override
   public void onEndOffset(long endOffset) {
     blocks.recordEndOffset(endOffset);
+  }
+
+  @Override
+  public boolean shouldYield() {
+    return shouldYield.getAsBoolean();
   }
 
   @Override

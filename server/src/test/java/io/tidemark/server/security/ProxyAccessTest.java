@@ -1,5 +1,9 @@
 package io.tidemark.server.security;
 
+import io.tidemark.protocol.message.ReadResponse;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,10 +44,12 @@ class ProxyAccessTest {
   private static SecureCluster cluster;
   private static ProxyProcess proxy;
   private static String proxyAddress;
+  private static Path cacheDirectory;
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
     cluster = new SecureCluster(directory, 1, Map.of());
+    cacheDirectory = Files.createDirectory(directory.resolve("cache"));
     cluster.admin.getAdmin().createLog(LOG);
     try (AppendSession session = cluster.admin.openSession(LOG);
         ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -91,7 +97,7 @@ class ProxyAccessTest {
     TidemarkClient user = cluster.connectClient(cluster.createUserCredentials("auditor"));
     try (LogReader _ = followThroughProxy(user)) {
       SecureCluster.waitUntil("the reader is listed",
-          () -> !cluster.admin.getClusterAdmin().listProxies().getFirst().usage().readers().isEmpty());
+          () -> !getUsage().readers().isEmpty());
 
       assertThat(user.getClusterAdmin().listProxies().getFirst().usage().readers()).isEmpty();
     }
@@ -103,6 +109,40 @@ class ProxyAccessTest {
         cluster.openConnection(Address.parse(proxyAddress), cluster.createUserCredentials("admin"))) {
       assertThat(connection.sendRequest(new ProxyRequest.SubscribePeer(1))).isInstanceOfSatisfying(Failure.class,
           failure -> assertThat(failure.code()).isEqualTo(ErrorCode.ACCESS_DENIED));
+    }
+  }
+
+  @Test
+  void servesBlocksToAnotherProxy() throws IOException {
+    var credentials =
+        SecureCluster.loadCredentials(CertificateFiles.getFiles(cluster.tlsDirectory, Identity.ofProxy("edge")), "");
+    try (LogReader _ = followThroughProxy(cluster.admin);
+        RawConnection connection = cluster.openConnection(Address.parse(proxyAddress), credentials)) {
+      assertThat(connection.sendRequest(new ProxyRequest.SubscribePeer(cluster.admin.getAdmin().getLogStatus(LOG).logId())))
+          .isInstanceOf(ReadResponse.Subscribed.class);
+    }
+  }
+
+  @Test
+  void keepsTheRecordsOfAPausedReaderInAFileWithoutAName() throws Exception {
+    int recordCount = 1_000;
+    cluster.admin.getAdmin().createLog("late");
+    try (LogReader reader = cluster.admin.openReader("late", ReadOptions.fromFloor().follow(true).proxy(proxyAddress));
+        AppendSession session = cluster.admin.openSession("late")) {
+      SecureCluster.waitUntil("the reader is listed",
+          () -> getUsage().readers().stream().anyMatch(listed -> listed.logName().equals("late")));
+      for (int index = 0; index < recordCount; index++) {
+        session.append(null, ByteBuffer.allocate(32 << 10).putInt(index).array()).join();
+      }
+      SecureCluster.waitUntil("the cache uses the disk", () -> getUsage().diskBytes() > 0);
+      assertThat(cacheDirectory).isEmptyDirectory();
+
+      while (reader.getNextOffset() < recordCount) {
+        reader.poll(SecureCluster.TIMEOUT).forEach(record -> assertThat(
+            (long) ByteBuffer.wrap(Objects.requireNonNull(record.value())).getInt()).isEqualTo(record.offset()));
+      }
+
+      SecureCluster.waitUntil("the disk is released", () -> getUsage().diskBytes() == 0);
     }
   }
 
@@ -139,8 +179,12 @@ class ProxyAccessTest {
   private static ProxyProcess startProxy(TlsFiles files) throws IOException {
     return ProxyProcess.start(ProxyConfig.parse(Map.of("cluster-id", SecureCluster.CLUSTER_ID, "bootstrap",
         cluster.getConfig(1).listenAddress().toString(), "address", proxyAddress, "rack", "rack-1", "tail-cache-bytes",
-        "1MiB", "tls-ca-file", files.caFile().toString(), "tls-certificate-file",
+        "1MiB", "cache-directory", cacheDirectory.toString(), "tls-ca-file", files.caFile().toString(), "tls-certificate-file",
         files.certificateFile().orElseThrow().toString(), "tls-key-file", files.keyFile().orElseThrow().toString())));
+  }
+
+  private static ProxyInfo.Usage getUsage() {
+    return cluster.admin.getClusterAdmin().listProxyStates().getFirst().usage();
   }
 
   /** Returns a reader that has received the log's record. */

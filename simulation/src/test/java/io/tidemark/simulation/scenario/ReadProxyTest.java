@@ -1,5 +1,6 @@
 package io.tidemark.simulation.scenario;
 
+import io.tidemark.protocol.message.StreamControl;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -73,7 +74,7 @@ class ReadProxyTest extends Scenario {
   }
 
   @Test
-  void servesBacklogsOfMoreLogsThanItHasCursors() {
+  void servesBacklogsOfMoreLogsThanItFetchesAtOnce() {
     List<Response.LogLocation> logs = IntStream.range(0, 20)
         .mapToObj(index -> cluster.createLog("log-" + index, Map.of("max-bytes", "4MiB"))).toList();
     logs.forEach(location -> new Producer(cluster, client, location).appendRecord());
@@ -88,6 +89,28 @@ class ReadProxyTest extends Scenario {
 
     assertThat(refusals.getMatchCount()).isZero();
     assertThat(reads).allSatisfy(read -> assertThat(cluster.awaitResult(read)).hasSize(1));
+  }
+
+  @Test
+  void servesABacklogWhileThoseOfManyOtherLogsGetNoAnswer() {
+    List<Response.LogLocation> logs = IntStream.range(0, 16)
+        .mapToObj(index -> cluster.createLog("log-" + index, Map.of("max-bytes", "4MiB"))).toList();
+    logs.forEach(location -> new Producer(cluster, client, location).appendRecord());
+    producer.appendRecord();
+    producer.appendRecord();
+    // Only the other logs are read from offset 0.
+    MessageRule fetches = cluster.getNetwork()
+        .addRule(frame -> frame.message() instanceof StreamControl.FetchBlocks fetch && fetch.fromOffset() == 0);
+    var stalledReads = logs.stream().map(location -> client.readRecords(location, createSpec(0, ""))).toList();
+    cluster.runFor(ofMillis(200));
+
+    CompletableFuture<List<CommittedLog.StoredRecord>> read = startRead(1, "");
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(read).isCompleted();
+    fetches.remove();
+    fetches.deliverMessages();
+    stalledReads.forEach(cluster::awaitResult);
   }
 
   @ParameterizedTest
