@@ -1,11 +1,8 @@
 package io.tidemark.server.proxy;
 
-import io.tidemark.protocol.Partitions;
-import java.util.Comparator;
-import java.util.Map;
-import java.util.stream.Collectors;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.BlockFetcher;
+import io.tidemark.protocol.Partitions;
 import io.tidemark.protocol.block.BlockPart;
 import io.tidemark.protocol.block.Blocks;
 import io.tidemark.protocol.message.Failure;
@@ -14,12 +11,15 @@ import io.tidemark.server.proxy.Segment.Entry;
 import io.tidemark.server.read.RecordChunk;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -129,8 +129,10 @@ final class BacklogFetches {
   private void startFetches() {
     while (!queuedWaiters.isEmpty() && (hasRoom() || fetches.stream().anyMatch(Fetch::mayYield))) {
       Map<String, Long> stalledCounts =
-          fetches.stream().filter(Fetch::isStalled).collect(Collectors.groupingBy(fetch -> fetch.logName, Collectors.counting()));
-      Map<String, Long> fetchCounts = fetches.stream().collect(Collectors.groupingBy(fetch -> fetch.logName, Collectors.counting()));
+          fetches.stream().filter(Fetch::isStalled)
+              .collect(Collectors.groupingBy(fetch -> fetch.logName, Collectors.counting()));
+      Map<String, Long> fetchCounts =
+          fetches.stream().collect(Collectors.groupingBy(fetch -> fetch.logName, Collectors.counting()));
       Optional<Waiter> next = queuedWaiters.stream()
           .filter(waiter -> stalledCounts.getOrDefault(waiter.logName(), 0L) < MAX_STALLED_COUNT_PER_LOG)
           .min(Comparator.comparingLong(waiter -> fetchCounts.getOrDefault(waiter.logName(), 0L)));
@@ -150,7 +152,8 @@ final class BacklogFetches {
 
   /** A stalled fetch holds no records, and must not keep other logs waiting for its archive or its replicas. */
   private boolean hasRoom() {
-    return fetches.stream().filter(fetch -> !fetch.isStalled()).count() < (isMemoryLow.getAsBoolean() ? 1 : MAX_FETCH_COUNT);
+    return fetches.stream().filter(fetch -> !fetch.isStalled())
+        .count() < (isMemoryLow.getAsBoolean() ? 1 : MAX_FETCH_COUNT);
   }
 
   private void makeRoom() {

@@ -1,7 +1,5 @@
 package io.tidemark.server.proxy;
 
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.Failures;
 import io.tidemark.core.state.LeaderEpochIndex;
@@ -21,6 +19,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A proxy's copy of a log's floor, history and evictions, and the barriers that bring it up to date. One query is in

@@ -1,6 +1,5 @@
 package io.tidemark.server.proxy;
 
-import java.util.function.BooleanSupplier;
 import io.netty.buffer.ByteBuf;
 import io.tidemark.client.internal.AsyncClient;
 import io.tidemark.client.internal.BlockFetcher;
@@ -9,6 +8,7 @@ import io.tidemark.protocol.block.BlockRange;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.server.proxy.Segment.Entry;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Fills the cache with consecutive parts of one log, and offers them to the peers. */

@@ -60,7 +60,8 @@ class BlockCacheTest {
       addPart(SEGMENT_BYTES - partBytes);
     }
 
-    assertThat(allocator.metric().usedDirectMemory()).isLessThanOrEqualTo(CAPACITY_BYTES + SEGMENT_BYTES + 100L * partBytes);
+    assertThat(allocator.metric().usedDirectMemory())
+        .isLessThanOrEqualTo(CAPACITY_BYTES + SEGMENT_BYTES + 100L * partBytes);
     queued.forEach(ByteBuf::release);
   }
 

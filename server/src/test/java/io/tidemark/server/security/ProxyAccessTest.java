@@ -1,9 +1,5 @@
 package io.tidemark.server.security;
 
-import io.tidemark.protocol.message.ReadResponse;
-import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.util.Objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +13,7 @@ import io.tidemark.protocol.ErrorCode;
 import io.tidemark.protocol.message.Failure;
 import io.tidemark.protocol.message.Message;
 import io.tidemark.protocol.message.ProxyRequest;
+import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.model.Address;
 import io.tidemark.protocol.model.Grant;
 import io.tidemark.protocol.model.Identity;
@@ -28,9 +25,12 @@ import io.tidemark.transport.tls.TlsFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
@@ -118,7 +118,8 @@ class ProxyAccessTest {
         SecureCluster.loadCredentials(CertificateFiles.getFiles(cluster.tlsDirectory, Identity.ofProxy("edge")), "");
     try (LogReader _ = followThroughProxy(cluster.admin);
         RawConnection connection = cluster.openConnection(Address.parse(proxyAddress), credentials)) {
-      assertThat(connection.sendRequest(new ProxyRequest.SubscribePeer(cluster.admin.getAdmin().getLogStatus(LOG).logId())))
+      assertThat(
+          connection.sendRequest(new ProxyRequest.SubscribePeer(cluster.admin.getAdmin().getLogStatus(LOG).logId())))
           .isInstanceOf(ReadResponse.Subscribed.class);
     }
   }
@@ -179,7 +180,8 @@ class ProxyAccessTest {
   private static ProxyProcess startProxy(TlsFiles files) throws IOException {
     return ProxyProcess.start(ProxyConfig.parse(Map.of("cluster-id", SecureCluster.CLUSTER_ID, "bootstrap",
         cluster.getConfig(1).listenAddress().toString(), "address", proxyAddress, "rack", "rack-1", "tail-cache-bytes",
-        "1MiB", "cache-directory", cacheDirectory.toString(), "tls-ca-file", files.caFile().toString(), "tls-certificate-file",
+        "1MiB", "cache-directory", cacheDirectory.toString(), "tls-ca-file", files.caFile().toString(),
+        "tls-certificate-file",
         files.certificateFile().orElseThrow().toString(), "tls-key-file", files.keyFile().orElseThrow().toString())));
   }
 

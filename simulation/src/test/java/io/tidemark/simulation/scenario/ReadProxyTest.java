@@ -1,6 +1,5 @@
 package io.tidemark.simulation.scenario;
 
-import io.tidemark.protocol.message.StreamControl;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -19,6 +18,7 @@ import io.tidemark.protocol.message.LogRequest;
 import io.tidemark.protocol.message.ProxyRequest;
 import io.tidemark.protocol.message.ReadResponse;
 import io.tidemark.protocol.message.Response;
+import io.tidemark.protocol.message.StreamControl;
 import io.tidemark.simulation.cluster.SimulatedClient;
 import io.tidemark.simulation.cluster.SimulatedProxy;
 import io.tidemark.simulation.invariant.CommittedLog;

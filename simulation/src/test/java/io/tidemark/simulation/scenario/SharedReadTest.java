@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Eight readers in one process, whose link carries fewer than four copies of the log. */
 @Tag("long")
-class SharedReadTest extends StripedReadScenario {
+class SharedReadTest extends ProxyLoadScenario {
   private static final int READER_COUNT = 8;
 
   private final SimulatedClient host = cluster.createClient(ClientOptions.builder().readWindowBytes(2 << 20));
