@@ -67,8 +67,9 @@ public final class BlockScheduler {
     /** The end of the log as far as this source has shown it. */
     private long endPosition;
     private int dueCount;
-    private long latencyNanos;
-    /** When {@link #latencyNanos} last decayed. */
+    /** By how much its latencies have exceeded twice the mean. */
+    private long excessLatencyNanos;
+    /** When {@link #excessLatencyNanos} last decayed. */
     private long decayNanos;
     /** Whether it has an overdue request, and has sent no part since. */
     private boolean isStalled;
@@ -331,8 +332,9 @@ public final class BlockScheduler {
     long latencyNanos = fetch.dueNanos == NOT_DUE ? 0 : runNanos - fetch.dueNanos;
     answeredDueNanos = Math.max(answeredDueNanos, runNanos - latencyNanos);
     meanLatencyNanos += (latencyNanos - meanLatencyNanos) / 16;
-    // One pause does not make a source slow for long.
-    fetch.source.latencyNanos += (Math.min(latencyNanos, 4 * getSlowLatencyNanos()) - fetch.source.latencyNanos) / 4;
+    // The mean of the present counts, since an avoided source is not measured again when the mean has fallen.
+    long excessNanos = Math.min(latencyNanos - 2 * meanLatencyNanos, 3 * SLOW_SOURCE_NANOS);
+    fetch.source.excessLatencyNanos += (Math.max(0, excessNanos) - fetch.source.excessLatencyNanos) / 4;
     if (fetch.measuresRoundTrip && (roundTripNanos == 0 || latencyNanos < roundTripNanos)) {
       roundTripNanos = Math.max(1, latencyNanos);
     }
@@ -343,7 +345,7 @@ public final class BlockScheduler {
     for (Source source : sources.values()) {
       source.dueCount = 0;
       if (runNanos - source.decayNanos >= TICK_INTERVAL_NANOS) {
-        source.latencyNanos = (long) (source.latencyNanos / (1 + (runNanos - source.decayNanos) / LATENCY_DECAY_NANOS));
+        source.excessLatencyNanos = (long) (source.excessLatencyNanos / (1 + (runNanos - source.decayNanos) / LATENCY_DECAY_NANOS));
         source.decayNanos = runNanos;
       }
     }
@@ -463,12 +465,8 @@ public final class BlockScheduler {
         && (unit.fetch == null || !unit.fetch.source.equals(source)) && !unit.refusingPeers.contains(source.address);
   }
 
-  private boolean isSlow(Source source) {
-    return source.latencyNanos > getSlowLatencyNanos();
-  }
-
-  private long getSlowLatencyNanos() {
-    return SLOW_SOURCE_NANOS + 2 * meanLatencyNanos;
+  private static boolean isSlow(Source source) {
+    return source.excessLatencyNanos > SLOW_SOURCE_NANOS;
   }
 
   private void cancelLatestFetch(Unit unit) {
