@@ -345,7 +345,8 @@ public final class BlockScheduler {
     for (Source source : sources.values()) {
       source.dueCount = 0;
       if (runNanos - source.decayNanos >= TICK_INTERVAL_NANOS) {
-        source.excessLatencyNanos = (long) (source.excessLatencyNanos / (1 + (runNanos - source.decayNanos) / LATENCY_DECAY_NANOS));
+        source.excessLatencyNanos =
+            (long) (source.excessLatencyNanos / (1 + (runNanos - source.decayNanos) / LATENCY_DECAY_NANOS));
         source.decayNanos = runNanos;
       }
     }
