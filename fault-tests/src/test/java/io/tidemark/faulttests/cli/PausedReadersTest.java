@@ -18,6 +18,7 @@ import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A read proxy with its default memory, most of whose readers have stopped reading their sockets. */
+/** A read proxy with a cache of 96 MiB, most of whose readers have stopped reading their sockets. */
 @Tag("long")
 class PausedReadersTest {
   private static final int PAUSED_READER_COUNT = 400;
@@ -49,7 +50,12 @@ class PausedReadersTest {
   /** 0 if there is no log of large records. */
   private long largeLogId;
 
-  PausedReadersTest() throws IOException {}
+  PausedReadersTest() throws IOException {
+    // The default is a share of the host's memory.
+    proxy.stop();
+    Files.writeString(proxy.getConfigFile(), "\ntail-cache-bytes=96MiB\n", StandardOpenOption.APPEND);
+    proxy.start(TestCluster.TIMEOUT);
+  }
 
   @AfterEach
   void destroyCluster() throws IOException {
@@ -66,7 +72,7 @@ class PausedReadersTest {
     assertThat(readPeakResidentKib()).isLessThan(MAX_RESIDENT_KIB);
   }
 
-  /** The largest records test the limit on cursors, and the others the accounting of what those fetch repeatedly. */
+  /** The largest records test the limit on fetches, and the others the accounting of what those fetch repeatedly. */
   @ParameterizedTest
   @ValueSource(ints = {3_500_000, (16 << 20) - 200})
   void proxyStaysWithinItsDirectMemoryWithReadersOfLargeRecords(int valueBytes) throws IOException {
@@ -95,7 +101,7 @@ class PausedReadersTest {
           addPausedReaders(endOffset);
         }
         if (step >= STEP_COUNT / 2 && largeLogId != 0) {
-          // Further offsets make the cursors close, and fetch the large records again.
+          // Further offsets make the fetches end, and fetch the large records again.
           for (int index = 3 * step; index < 3 * step + 3; index++) {
             sendWithoutReading(address, encodeSubscription(logId, endOffset * (index * 37 % 400) / 400));
             addPausedReadersOfLargeRecord(index % LARGE_RECORD_COUNT);

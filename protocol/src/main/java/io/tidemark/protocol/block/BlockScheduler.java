@@ -48,7 +48,7 @@ public final class BlockScheduler {
   /** Peers that disagree about the members can wait for each other. */
   private static final int MAX_WAITING_PEER_COUNT = 2;
   /** A source whose latency exceeds twice the mean by this much is avoided, until its estimate has decayed. */
-  private static final long SLOW_SOURCE_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long SLOW_SOURCE_NANOS = TimeUnit.MILLISECONDS.toNanos(35);
   private static final double LATENCY_DECAY_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final long NOT_DUE = -1;
 

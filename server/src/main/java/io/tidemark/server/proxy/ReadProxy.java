@@ -40,12 +40,12 @@ public final class ReadProxy {
   private static final long UNSHARED_HEAP_BYTES = 32 << 20;
   /** 27 s of a log at 156 MB/s. */
   private static final long MAX_DEFAULT_CACHE_BYTES = 4L << 30;
-  /** The range of the direct memory for records on their way, which is otherwise a sixteenth of the host's. */
+  /** The range of the direct memory for records on their way, which is otherwise half of the cache's. */
   private static final long MIN_BUFFER_BYTES = 224 << 20;
   private static final long MAX_BUFFER_BYTES = 1 << 30;
   private static final int HEAP_BYTES_PER_PART = 320;
   /** The events of this time share a wakeup and a write per connection. */
-  private static final long MIN_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+  private static final long MIN_ITERATION_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   private final ProxyContext context;
   private final ProxyHost host;
@@ -61,7 +61,7 @@ public final class ReadProxy {
     ResourceLimits limits = host.limits();
     long cacheBytes = selectCacheBytes(config, host);
     long bufferBytes = Math.min(limits.directBytes() - cacheBytes,
-        Math.clamp(host.memoryBytes() / 16, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
+        Math.clamp(cacheBytes / 2, MIN_BUFFER_BYTES, MAX_BUFFER_BYTES));
     EventLoop loop = network.getEventLoops().getFirst();
     ClientOptions options =
         ClientOptions.builder().clusterId(config.clusterId()).rack(config.rack()).actor("proxy").useProxies(false)

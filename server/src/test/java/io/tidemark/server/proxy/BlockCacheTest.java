@@ -80,6 +80,29 @@ class BlockCacheTest {
     assertThat(log.findByOffset(1)).isNotNull();
   }
 
+  @Test
+  void shrinksWhileTheHostsMemoryIsLowAndGrowsAfterwards() {
+    int segmentBytes = 4 << 20;
+    var large = new BlockCache(new BlockCache.Capacity(24L * segmentBytes, 0, Long.MAX_VALUE), allocator,
+        new UnusedFile(), network.getEventLoops().getFirst(), _ -> {});
+    ByteBuf batches = Unpooled.wrappedBuffer(new byte[segmentBytes]);
+    for (long index = 0; index < 24; index++) {
+      large.addPart(log, new BlockPart(index, index + 1, index, index + 1, 1, 1, false, 0), batches);
+    }
+
+    for (int tick = 0; tick < 10; tick++) {
+      large.onTick(true);
+    }
+
+    assertThat(allocator.metric().usedDirectMemory()).isLessThanOrEqualTo(17L * segmentBytes);
+    assertThat(log.findByOffset(23)).isNotNull();
+    for (int tick = 0; tick < 10; tick++) {
+      large.onTick(false);
+    }
+    assertThat(large.getLimitBytes()).isEqualTo(24L * segmentBytes);
+    large.close();
+  }
+
   private Segment.Entry addPart(int sizeBytes) {
     long index = partCount++;
     return cache.addPart(log, new BlockPart(index, index + 1, index, index + 1, 1, 1, false, 0),

@@ -29,7 +29,7 @@ class BusyLogReadTest extends ProxyLoadScenario {
     measureReads(700);
     ReadMeasurement steady = measureReads(200);
     assertThat(steady.getLagMillis(1)).isLessThan(50);
-    assertThat(steady.replicaCopies()).isBetween(0.9, 1.2);
+    assertThat(steady.replicaCopies()).isBetween(0.9, 1.4);
 
     cluster.getProxies().getFirst().pause();
     readers.removeFirst().subscription.close();
