@@ -84,6 +84,18 @@ class SharedBlocksTest {
   }
 
   @Test
+  void sharesNothingAcrossLogsOrWithAClientThatRequiresTls() {
+    Member ofOtherLog = join(new LogKey(KEY.cluster(), KEY.usesTls(), KEY.logId() + 1));
+    Member withTls = join(new LogKey(KEY.cluster(), true, KEY.logId()));
+
+    fetchRecords(first, 0, 5);
+
+    assertThat(chooseStep(ofOtherLog, 2)).isEqualTo("fetch");
+    assertThat(chooseStep(withTls, 2)).isEqualTo("fetch");
+    assertThat(chooseStep(second, 2)).isEqualTo("take 2");
+  }
+
+  @Test
   void sharesNothingWithACopyOfTheClusterAtOtherAddresses() {
     try (var cluster = new ScriptedCluster()) {
       Member original = join(identifyLog(cluster, "original"));
