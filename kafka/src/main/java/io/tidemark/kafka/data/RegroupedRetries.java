@@ -31,7 +31,7 @@ record RegroupedRetries(Caller caller) {
   CompletableFuture<Response> completeOverlap(Response.LogLocation location, ByteBuf batch, ProducerHeader header,
       CompletableFuture<Response> attempt) {
     batch.retain();
-    return attempt.thenApply(response -> STORED.equals(response)
+    return attempt.thenApply(response -> isConfirmedBySequenceAlone(response)
         ? Failure.of(ErrorCode.OUTCOME_UNKNOWN, "sequence " + header.sequence() + " of producer " + header.producerId()
             + " is older than its last stored batches, and the records may not be stored").toConclusive()
         : response)
@@ -39,6 +39,11 @@ record RegroupedRetries(Caller caller) {
             ? completeBatch(location, batch, header, response)
             : CompletableFuture.completedFuture(response))
         .whenCompleteAsync((_, _) -> batch.release(), caller.getChannel());
+  }
+
+  private static boolean isConfirmedBySequenceAlone(Response response) {
+    return response instanceof SessionResponse.Appended appended
+        && appended.baseOffset() == ProducerTable.UNKNOWN_OFFSET;
   }
 
   private static boolean mayBeOverlap(Response response) {
