@@ -11,9 +11,10 @@ Beyond 1,024 unauthenticated connections, each new one closed the oldest, whose 
 | **Queue a connection when its first bytes arrive** | Chosen. A silent socket never takes a turn |
 
 The first two were rejected by reasoning. `HandshakeQueue` starts 32 at a time, since their work runs on the loops of consensus, and the newest first, since the oldest
-clients have often given up. A started handshake is closed for another only after 3 s. With 16,384 open files, the 3,000 clients needed 4,901 attempts, in one run.
+clients have often given up. A started handshake is closed for another only after 1 s. With 16,384 open files, the 3,000 clients needed 4,901 attempts, in one run of the first version.
 
-A peer that sends a hello and then stalls holds one of 512 places for 3 s. Over 170 of those a second therefore delay other clients; a limit per address would end that.
+The first version kept 512 started handshakes for 3 s each. An independent model-run test sent 600 hellos a second that then stalled, and only 13 of 50 other clients connected
+within 3 s; the former rule had served all. With 1,024 for 1 s, the same happens only above 1,000 a second. A limit per address would end it.
 
 ## Reconnects
 

@@ -22,11 +22,11 @@ import org.jspecify.annotations.Nullable;
 /** Bounds the connections of all listeners of a node. Nodes are exempt, so clients cannot starve replication. */
 public final class ConnectionLimiter {
   /** A connection whose TLS handshake has started holds buffers, and may send frames. */
-  static final int MAX_STARTED_HANDSHAKES = 512;
+  static final int MAX_STARTED_HANDSHAKES = 1024;
 
   /** Each kind of listener has its own limit on the connections that are silent, or wait for their handshake. */
   public enum ListenerKind {
-    BINARY(4096), HTTP(1024);
+    BINARY(4096), HTTP(768);
 
     private final int maxWaitingCount;
 

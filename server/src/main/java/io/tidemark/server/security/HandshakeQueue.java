@@ -17,9 +17,9 @@ import java.util.SequencedMap;
 final class HandshakeQueue<C> {
   /** The work of a handshake comes at its start. One that waits for its client stops counting after the interval. */
   static final int MAX_STARTS_PER_INTERVAL = 32;
-  static final long INTERVAL_NANOS = Duration.ofMillis(50).toNanos();
+  static final long INTERVAL_NANOS = Duration.ofMillis(25).toNanos();
   /** A handshake that is older than this gives way to a waiting one, if the limit of started ones is reached. */
-  static final long GRACE_NANOS = Duration.ofSeconds(3).toNanos();
+  static final long GRACE_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final int maxStartedCount;
   private final SequencedMap<C, Runnable> startActions = new LinkedHashMap<>();

@@ -13,7 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HandshakeQueueTest {
-  private static final int MAX_STARTED_COUNT = 512;
+  private static final int MAX_STARTED_COUNT = ConnectionLimiter.MAX_STARTED_HANDSHAKES;
   private static final long STEP_NANOS = Duration.ofMillis(1).toNanos();
 
   private final HandshakeQueue<Integer> queue = new HandshakeQueue<>(MAX_STARTED_COUNT);
@@ -22,7 +22,7 @@ class HandshakeQueueTest {
   private long nowNanos;
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 100, 2500})
+  @ValueSource(ints = {1, 100, 900})
   void finishesEveryHandshakeOfAStormWhateverItsDuration(int durationMillis) {
     IntStream.range(0, 4000).forEach(this::addRequest);
     while (queue.hasWaitingRequests()) {
@@ -54,6 +54,16 @@ class HandshakeQueueTest {
 
     assertThat(closedIds).containsExactly(MAX_STARTED_COUNT);
     assertThat(startTimesNanos).containsEntry(0, HandshakeQueue.GRACE_NANOS);
+  }
+
+  @Test
+  void keepsUpWithHandshakesThatNeverFinish() {
+    for (int id = 0; id < 10_000; id++) {
+      addRequest(id);
+      long requestNanos = nowNanos;
+      runStep();
+      assertThat(startTimesNanos).containsEntry(id, requestNanos);
+    }
   }
 
   private void addRequest(int id) {
