@@ -1,4 +1,4 @@
-# 450. Refusals that frameworks retry
+# Refusals that frameworks retry
 
 **Problem.** A producer without idempotence got the permanent error 87. In a model-run trial, Debezium with `errors.tolerance=all` skipped each refused row, and kept 7 of 1,507.
 Connect's dead letters were saved by three rules on its client ids, one of which gave its admin client an empty list of topics.

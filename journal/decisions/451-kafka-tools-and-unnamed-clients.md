@@ -1,4 +1,4 @@
-# 451. Kafka's tools, and clients that name no software
+# Kafka's tools, and clients that name no software
 
 Model-run tests found six failures of ordinary tools and clients. Each fix follows what the request declares or contains.
 

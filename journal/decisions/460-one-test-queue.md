@@ -1,4 +1,4 @@
-# 460: One queue for all tests
+# One queue for all tests
 
 ## Problem
 

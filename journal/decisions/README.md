@@ -129,3 +129,16 @@
 | [290 Restores in the campaign and the model](290-archive-campaign.md) | What they cover, and what stays open |
 | [294 Rights after a disk restore](294-suspended-rights.md) | Suspended until an operator confirms them |
 | [320 Limits of Kafka clients](320-limits-of-kafka-clients.md) | Why the remaining errors and delays stay |
+| [401 Blocks, and readers without a proxy](401-blocks.md) | Ranges of the byte position replace stripes |
+| [410 The proxies' block cache](410-block-cache.md) | Each host receives a block once, and nobody waits |
+| [420 Flow control by credit](420-credit.md) | A backlog waits in its producer |
+| [421 Replication windows, and slow links](421-windows-and-slow-links.md) | Windows follow the round trip |
+| [422 Storms of handshakes and reconnects](422-handshakes-and-reconnects.md) | A queue, and a budget for probes |
+| [430 Rounds per node](430-rounds-per-node.md) | One tick for all busy logs |
+| [431 Liveness of busy logs](431-liveness-of-busy-logs.md) | A backlog causes no election |
+| [432 Cheap turns](432-cheap-turns.md) | Counts of turns, and compiled codecs |
+| [440 Lost ranges](440-lost-ranges.md) | A restore reuses no offset |
+| [441 A named successor, and missing logs](441-named-successor-and-missing-logs.md) | Declared instead of inferred |
+| [450 Refusals that frameworks retry](450-retriable-refusals.md) | Why Connect is accepted, and others are held |
+| [451 Kafka's tools, and unnamed clients](451-kafka-tools-and-unnamed-clients.md) | General rules for six faults |
+| [460 One queue for all tests](460-one-test-queue.md) | The schedule of `run-tests` |

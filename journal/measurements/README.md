@@ -40,3 +40,7 @@
 | [286 Default nodes at their limits](286-default-nodes-at-their-limits.md) | No memory error; some limits were not run |
 | [304 Where the main job's time goes](304-where-the-time-goes.md) | At a tenth of the rate on one machine, threads wait for cores |
 | [325 The remaining limits](325-remaining-limits.md) | Default nodes and a proxy at the limits that entry 286 left out |
+| [400 The main job before the block cache](400-main-job-at-full-size.md) | It collapses on idle machines |
+| [411 The emulated job on the block cache](411-emulated-job-on-the-block-cache.md) | Pauses verify; the append tail stays |
+| [433 The cost of partitions](433-partition-cost.md) | A third less, and still twice the target |
+| [470 The full job on the block cache](470-full-job-on-blocks.md) | Ten minutes at 150,000/s, and the cause of the tail |

@@ -36,3 +36,6 @@
 | [326 Capacities of the overload test](326-capacities-of-the-overload-test.md) | Why `FairOverloadTest` failed at other capacities |
 | [330 Soak and mutants](330-soak-and-mutants.md) | A soak that failed by its own workload, and a masked mutant |
 | [331 Changed tests](331-changed-tests.md) | Five weaker tests, and promises with new conditions |
+| [480 The block cache under faults](480-block-cache-test.md) | Three faults of proxies, and no wrong byte |
+| [481 Lost ranges under restores](481-lost-ranges-test.md) | Five restores that reused offsets |
+| [482 The append path under overload](482-append-path-test.md) | Unfair queues, and no loss |
