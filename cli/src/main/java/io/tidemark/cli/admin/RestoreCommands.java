@@ -125,8 +125,13 @@ public final class RestoreCommands {
         ArchiveRestore.requireFormat(client.getAdmin().describeCluster().formatVersion());
         // A later log of this name may have had no archive. The catalog keeps one end for all partitions.
         long nameEndOffset = client.getAdmin().reserveOffsets(logName, 0);
+        long archivedEndOffset = getHighestEndOffset(manifests);
+        // Only the cluster that deleted the log knows that no such log has continued at its end.
+        if (!manifests.getFirst().access().clusterUuid().equals(client.getAccess().listAccess().clusterUuid())) {
+          nameEndOffset = Math.max(nameEndOffset, archivedEndOffset + 1);
+        }
         var knownTarget = new ArchiveRestore.Target(target.toOffset(), target.evictsProtected(),
-            nameEndOffset > getHighestEndOffset(manifests) ? nameEndOffset : 0);
+            nameEndOffset > archivedEndOffset ? nameEndOffset : 0);
         manifests.forEach(manifest -> restores.add(ArchiveRestore.prepareRestore(reader, manifest.keys(), knownTarget,
             request, settings, attemptId, System.currentTimeMillis())));
         (descriptor.partitionCount() == 0

@@ -307,6 +307,9 @@ public final class ArchiveRun {
 
   /** Restores any instance on a new site. It is a drill if the instance's own site still runs. */
   private boolean restoreLog(boolean endsAtOffset) {
+    // Running histories that start in one millisecond share their offsets, so a disk restore must choose its own first.
+    runningHistories.forEach(this::awaitState);
+    runFor(Duration.ofMillis(5).toNanos());
     List<Manifest> sources = createReader().listManifests(LOG_NAME).stream()
         .filter(manifest -> checker.getReportedEndOffset(manifest.keys()) == manifest.getRange().endOffset())
         .toList();

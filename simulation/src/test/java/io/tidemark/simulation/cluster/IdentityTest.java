@@ -111,7 +111,9 @@ class IdentityTest extends RestoreScenario {
 
     restoreBackups();
 
-    assertThat(appendValue(resolveLog("payments"), "payment")).isZero();
+    Response.LogLocation restored = resolveLog("payments");
+    assertThat(appendValue(restored, "payment")).isEqualTo(getVersion(restored).lostRanges().findNextOffset(0));
+    assertThat(readValues(restored)).containsExactly("payment");
   }
 
   @Test
@@ -210,9 +212,14 @@ class IdentityTest extends RestoreScenario {
     appendValue(log, "kept");
     backUpNodes(FOUNDER_IDS);
     restoreBackups();
+    // An id is the index of an entry, and the second restore may begin with more entries than the first.
+    awaitResult(cluster.client.getAsyncClient().openSession(log, "padding", TIMEOUT));
     AsyncSession discarded = awaitResult(cluster.client.getAsyncClient().openSession(log, "running", TIMEOUT));
     restoreBackups();
-    AsyncSession current = awaitResult(cluster.client.getAsyncClient().openSession(log, "restarted", TIMEOUT));
+    AsyncSession current;
+    do {
+      current = awaitResult(cluster.client.getAsyncClient().openSession(log, "restarted", TIMEOUT));
+    } while (current.getSessionId() < discarded.getSessionId());
     assertThat(current.getSessionId()).isEqualTo(discarded.getSessionId());
 
     if (isClosed) {

@@ -22,7 +22,7 @@ class LaterVotersTest extends RestoreScenario {
 
     trustDisks(log, List.of(1, 2, 3, 6, 7));
 
-    assertThat(appendValue(log, "after")).isEqualTo(2);
+    assertThat(appendValue(log, "after")).isEqualTo(getRangeEndAfter(log, 2));
     assertThat(readValues(log)).containsExactly("backed up", "acknowledged", "after");
   }
 

@@ -98,6 +98,10 @@ class RestoredOffsetTest extends RestoreScenario {
     assertThat(readValues(log)).containsExactly("kept", "uncommitted", "next");
     // A reader of "discarded" continues at offset 2.
     assertThatThrownBy(() -> countRecordsFrom(log, 2)).hasMessageContaining("restored to offset 1");
+    for (Command command : listCommandsAt(2)) {
+      assertThatThrownBy(() -> commitCommand(log, command, Optional.empty()))
+          .hasMessageContaining("restored to offset 1");
+    }
     assertThat(countRecordsFrom(log, 1)).isEqualTo(2);
   }
 

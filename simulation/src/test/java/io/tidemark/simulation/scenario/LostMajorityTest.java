@@ -11,6 +11,7 @@ import io.tidemark.protocol.message.ReplicaRequest;
 import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LostRange;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -139,7 +140,9 @@ class LostMajorityTest extends Scenario {
 
     assertNoneIsElected(nodeA, nodeB, nodeC);
     preVotes.remove();
-    assertThat(cluster.awaitResult(producer.startAppend())).isEqualTo(1);
+    long offset = cluster.awaitResult(producer.startAppend());
+    assertThat(nodeD.findReplica(logId).orElseThrow().getRetention().getLostRanges().ranges())
+        .singleElement().returns(1L, LostRange::fromOffset).returns(offset, LostRange::toOffset);
   }
 
   @Test
@@ -168,7 +171,7 @@ class LostMajorityTest extends Scenario {
     producer.appendRecord();
 
     assertThat(getCommittedLog().getDecisions()).extracting(Decision::type)
-        .containsExactly(Decision.Type.DISK_TRUSTED, Decision.Type.DISK_TRUSTED);
+        .containsExactlyInAnyOrder(Decision.Type.DISK_TRUSTED, Decision.Type.DISK_TRUSTED, Decision.Type.POLICY_CHANGE);
     decisions.remove();
   }
 

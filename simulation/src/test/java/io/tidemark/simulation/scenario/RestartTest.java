@@ -13,6 +13,7 @@ import io.tidemark.protocol.message.Response;
 import io.tidemark.protocol.message.SnapshotRequest;
 import io.tidemark.protocol.message.StatusResponse;
 import io.tidemark.protocol.model.Decision;
+import io.tidemark.protocol.model.LostRange;
 import io.tidemark.protocol.model.ReplicaStatus;
 import io.tidemark.simulation.cluster.SimulatedNode;
 import io.tidemark.simulation.disk.SimulatedFileSystem;
@@ -235,9 +236,14 @@ class RestartTest extends Scenario {
     List<SimulatedNode> trusted = List.of(nodeA, nodeB);
     trusted.forEach(node -> callNode(node, new ReplicaRequest.TrustDisk(logId, "alice", "the rack lost power")));
 
-    assertThat(cluster.awaitResult(append)).isEqualTo(1);
-    runUntil("the decision records", () -> getCommittedLog().getDecisions().size() == trusted.size());
-    assertThat(getCommittedLog().getDecisions()).allSatisfy(decision -> {
+    long offset = cluster.awaitResult(append);
+    runUntil("the decision records", () -> getCommittedLog().getDecisions().size() == trusted.size() + 1);
+    LostRange range =
+        cluster.awaitLeader(logId).findReplica(logId).orElseThrow().getRetention().getLostRanges().ranges().getFirst();
+    assertThat(List.of(range.fromOffset(), range.toOffset())).containsExactly(1L, offset);
+    List<Decision> trustDecisions =
+        getCommittedLog().getDecisions().stream().filter(other -> other.decisionId() != range.decisionId()).toList();
+    assertThat(trustDecisions).allSatisfy(decision -> {
       assertThat(decision.type()).isEqualTo(Decision.Type.DISK_TRUSTED);
       assertThat(decision.actor()).isEqualTo("alice");
       assertThat(decision.reason()).contains("the rack lost power");
