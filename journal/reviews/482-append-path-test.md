@@ -16,13 +16,15 @@ Finds 1 to 4 ran on three nodes, with links on which the log commits 5 MB/s, and
 | 4 | A `PartitionedSession` with `overloadTimeout` of 200 ms offers three times the capacity | Accepted records waited 7 s, and no call was refused | That setting limits the admitted backlog | Its shared buffer compares only with `appendBufferBytes` |
 | 5 | 600 connections a second send a TLS hello and stall | 13 of 50 other handshakes completed within 3 s. Release 0.4.0 completed all 50 | Each limit bounds what one client can cost the others | Each holds one of 512 started handshakes for 3 s, as entry 422 predicts |
 
-| | Runs that showed it | Without the trigger | After "Let small batches pass large ones in an overload", one run |
+| | Runs that showed it | Without the trigger | With the fix, one run |
 | --- | --- | --- | --- |
 | 1 | 2 of 2. With 40 threads and no pauses it did not appear | At most 3.9 s, if the threads keep their sessions | At most 0.54 s |
 | 2 | 3 of 3 | 58 records, if the sizes vary | 95 records; at most 0.25 s |
-| 3 | 2 of 2 | No failure with records of 200 kB | No failure, but the longest wait was 16 s, so the run did not reach the timeout |
+| 3 | 2 of 2 | No failure with records of 200 kB | No failure, also beside 700 sessions. The longest waits were 16 s, so neither run reached the timeout |
 | 4 | 2 of 2 | 0.43 s with an `AppendSession` | Unchanged; a [known issue](../../docs/known-issues.md#load-and-latency) |
-| 5 | 1 of 1 | 50 of 50, if the connections stay silent | Unchanged |
+| 5 | 2 of 2 | 50 of 50, if the connections stay silent | 50 of 50, with a draft of "Keep stalled TLS handshakes from delaying other clients" |
+
+The fix of finds 1 to 3 is "Let small batches pass large ones in an overload".
 
 ## Fault runs
 
