@@ -281,8 +281,8 @@ public final class AsyncSubscription {
       }
       listener.onOpened(nextOffset, subscribed.endOffset());
     }
-    canFetchBlocks = subscribed.endPosition().isPresent() && spec.nodeId() == 0 && spec.proxy().isEmpty()
-        && !spec.local() && spec.filter().matchesAll() && listener.allowsBlocks();
+    canFetchBlocks = (subscribed.endPosition().isPresent() || sourceChoice.usesRemoteProxy()) && spec.nodeId() == 0
+        && spec.proxy().isEmpty() && !spec.local() && spec.filter().matchesAll() && listener.allowsBlocks();
     awaitingBacklog = nextOffset < subscribed.endOffset();
     if (!awaitingBacklog) {
       rotation.resetBackoff();

@@ -220,6 +220,10 @@ final class BlockReader implements BlockFetcher.Listener {
 
   private void reviewProgress() {
     if (!hasAdvanced) {
+      // A proxy's reader cannot tell beforehand whether the replicas serve blocks.
+      if (position == FetchBlocks.AT_OFFSET) {
+        policy.delayRetry(context.loop.getNanoTime());
+      }
       owner.stopBlocks("no record has arrived");
     } else if (policy.shouldStopBlocks(context.loop.getNanoTime())) {
       owner.stopBlocks("one connection is as fast");

@@ -37,6 +37,7 @@ final class ProxyLocator {
   private final Deque<Address> candidates = new ArrayDeque<>();
   private final Timer searchTimer;
   private final Timer waitTimer;
+  private List<Address> sameHostAddresses = List.of();
   private @Nullable Address selected;
   private long searchIntervalNanos = MIN_SEARCH_INTERVAL_NANOS;
   private int remainingFrequentSearchCount;
@@ -69,6 +70,10 @@ final class ProxyLocator {
   @Nullable
   Address getSelectedProxy() {
     return selected;
+  }
+
+  boolean isOnSameHost(Address proxy) {
+    return sameHostAddresses.contains(proxy);
   }
 
   /**
@@ -108,6 +113,7 @@ final class ProxyLocator {
     var search = new NodeRequest.ProxySearch(true, context.options.getRack());
     sendRequest(contacts.get(0), new NodeRequest.DescribeCluster(Optional.of(search)), response -> {
       if (response instanceof ReadResponse.ProxyList list) {
+        sameHostAddresses = list.sameHostAddresses().isEmpty() ? sameHostAddresses : list.sameHostAddresses();
         candidates.clear();
         context.copyShuffled(list.proxies()).stream().map(ProxyInfo::address)
             .sorted(Comparator.<Address, Boolean>comparing(proxy -> !list.sameHostAddresses().contains(proxy))

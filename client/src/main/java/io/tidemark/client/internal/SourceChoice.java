@@ -56,6 +56,11 @@ final class SourceChoice {
     return currentProxy;
   }
 
+  /** Returns whether the source is a proxy on another host, which the caller has not named. */
+  boolean usesRemoteProxy() {
+    return isAutomatic && currentProxy != null && !context.proxies.isOnSameHost(currentProxy);
+  }
+
   /** Records a failed attempt, and returns whether the subscription should ignore it and make another at once. */
   boolean absorbFailure(Failure failure) {
     if (!isAutomatic || currentProxy == null) {

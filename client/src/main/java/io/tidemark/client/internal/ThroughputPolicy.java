@@ -60,11 +60,16 @@ final class ThroughputPolicy {
     double speedup = (double) intervalBytes / elapsedNanos / singleBytesPerNano;
     boolean isIneffective = isCongested(elapsedNanos) && speedup < MIN_SPEEDUP;
     if (isIneffective) {
-      retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
-      retryNanos = nowNanos + retryDelayNanos;
+      delayRetry(nowNanos);
     }
     restartInterval(nowNanos);
     return isIneffective || speedup < 0.5;
+  }
+
+  /** Records that blocks have not helped. */
+  void delayRetry(long nowNanos) {
+    retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+    retryNanos = nowNanos + retryDelayNanos;
   }
 
   void restartInterval(long nowNanos) {

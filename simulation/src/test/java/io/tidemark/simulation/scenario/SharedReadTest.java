@@ -57,6 +57,23 @@ class SharedReadTest extends ProxyLoadScenario {
   }
 
   @Test
+  void readersOfAProxyOnAnotherHostBecomeCurrent() {
+    SimulatedClient remoteHost = cluster.createClient(ClientOptions.builder().readWindowBytes(2 << 20).rack("readers"));
+    limitBandwidth(remoteHost.getHostId());
+    limitLinks(cluster.addProxy("readers", "64MiB").getHostId());
+    cluster.runFor(Duration.ofSeconds(2));
+    while (readers.size() < READER_COUNT) {
+      readers.add(new TailReader(this, 0, remoteHost));
+    }
+    runUntil("a subscription at the proxy",
+        () -> readers.getFirst().servingNodeId == cluster.getProxies().getFirst().getHostId());
+
+    for (int count = 0; measureReads(200).getLagMillis(1) > 100 || count < 5; count++) {
+      assertThat(count).as("intervals of 200 ms until all readers are current").isLessThan(40);
+    }
+  }
+
+  @Test
   void endsOnlyTheReaderWhoseConsumerIsEvicted() {
     commitCommand(new ConsumerCommand.RegisterConsumer("audit", 0, false, "", ""));
     addSeparateClients();
