@@ -1,26 +1,73 @@
 # Open work
 
-What is unfinished, unexplained or next, as of `1ab83c30`. Disk format 4 is the only new version of release 0.4.0, and is not released yet.
-[Known issues](../docs/known-issues.md) lists the open bugs. Of its 84 rows, 13 have no test in CI, including 3 of the 22 losses and wrong answers.
-Every group of independent tests still found new bugs, and most of the latest were regressions of fixes.
+What is unfinished, unexplained or next. Disk format 5 is the only new version of release 0.5.0, and is not released yet.
+[Known issues](../docs/known-issues.md) lists the open bugs.
 
 ## First: losses and wrong answers with a fix left to try
 
 | Bug | Next |
 | --- | --- |
-| [`archive retire` takes a drill for the successor](bugs/archive/retirement-takes-drill-for-successor.md) if no log has grown | Let the operator name the successor. Two fixes that infer it each left a case, and one caused a [false refusal](bugs/archive/retirement-takes-successor-for-drill.md) |
+| Four restores [still reuse offsets](bugs/restores/offsets-reused-without-markers.md): of a log that was deleted or created after a disk backup, and of two kinds of logs that `cluster restore` fails to name | That entry has the causes and fixes. Each has a script |
+| Connect under another client id [loses held records](decisions/450-retriable-refusals.md) when its task stops | **A regression** for a dead letter queue with only its producer's id replaced. It has no test in CI. Accepting every producer without idempotence would close it, and allow duplicates |
+| By reading, a tolerant connector skips records after error 29, or 87 and 90 after a restore. `retention explain` suggests `position` for Debezium's schema history | Run them |
+| After a site restore, each partition returns to its own last upload, so Streams' totals can be wrong | Return the checkpoints to a time up to which every archive is complete |
 | [kafkajs stores a send twice](bugs/kafka/kafkajs-caches-probe.md) if its first key follows a probe | Remove the probe, and accept slow or failing repetitions of equal records |
 | A Kafka member that loses its connection [overlaps with its successor](bugs/kafka/member-overlaps-after-lost-connection.md) | Store the consumers' epochs in the catalog, and then accept a former coordinator's commits |
 | A member that joins in the background [undoes a rewind after a seek](bugs/kafka/rebalance-repeats-records-before-rewind.md), or [commits a deleted log's offset](bugs/kafka/member-commits-offset-of-deleted-log.md) | Refuse until an operator confirms. Both were rejected for their cost, and not built |
 | `acks=0` is reordered across brokers | [One attempt](bugs/kafka/acks-zero-reordered-after-move.md) caused four regressions, and was undone |
 | A restored floor lacks its snapshot after a long first upload | One test saw this once without a fault. `FloorSnapshots` may drop its required index after the first partial commit |
 
-The other rows of that table are the rest of a fix, or concern releases before 0.4.0. A [refused restore that hides grants](bugs/archive/refused-restore-omits-grants.md) is a regression with a simple fix.
+## Next, by area
+
+### Reads
+
+- **Not run on separate machines:** TLS, a reader that starts 60 s behind, a killed proxy, follower or rack, 60 and 120 hosts (only in the scheduler's model), and any spill to the cache's disk.
+- The emulated job misses its append p99, 33 to 36 ms against 12, and the proxies take 70% of their earlier CPU time instead of half ([411](measurements/411-emulated-job-on-the-block-cache.md)). Each row had one run, and no profile was taken.
+  A killed rack's slowest append of 1.8 s is unexplained.
+- Readers without a proxy lag more on slow links than with stripes, and were not compared with 0.4.0 on a quiet machine. Filtered, HTTP, Kafka and uncongested readers keep the push subscription, from a replica or a proxy's cache.
+- The proxy is not its own module, and uses no `sendfile`. A site receives several copies. A reader that names a new proxy gets no error while the nodes run 0.4.0.
+- No test bounds the memory of a proxy with default settings, or reaches the branches of `BacklogFetches` for low memory. A revoked right has a real-process test, and no mutant.
+
+### Appends
+
+- **Choose a successor by its spare processors and links.** After a paused leader, the slowest machine led, and appends were 1 to 3 s late for 30 s ([470](measurements/470-full-job-on-blocks.md)).
+- The median append is 1.6 to 1.9 times the probe's. Its stages were not measured again, and producers that send to a relay were not tried.
+- The trials of direct sends are still a timer. `PartitionedSession` ignores its share when it admits records.
+- Not run: five times the capacity, 2,000 producers, a hot key and a leader's death in each; `ceiling`; 30 ms between real machines.
+
+### Partitions
+
+- `partition cost` is twice its target, and `many logs` misses its p99 ([433](measurements/433-partition-cost.md)). An entry costs about 0.3 ms, so prototype Raft groups that carry several partitions.
+  Eight event loops cost 2.6 cores more than three, and collections of 13 to 17 ms seem to set the p99.
+- A tick of 1 ms for one hot log cut its CPU time from 57 to 31 s per million, and raised its p50 from 1.1 to 1.7 ms. It is off.
+- Not built: one answer, probe, subscription and checkpoint request per node; placement by bytes; the move from one log to a partitioned one; the console's latest records of a partitioned log.
+- Not examined: `DISK_FULL` with hundreds of logs on a small disk, the starved run with 272 elections, and all rows on 40 nodes.
+
+### Restores and sites
+
+- Declared succession (`--successor` on restores, one class for the lineage), a site restored whole, `leader-racks`, and timeouts that follow the round trips. Entries [440](decisions/440-lost-ranges.md) and [441](decisions/441-named-successor-and-missing-logs.md) say how the first two fit.
+- A mutant that ignores the schedule of start offsets survived, and was deleted. It needs a test with stale markers. `restore-accepts-bare-offset` was not run after its scenario changed.
+- Two histories that start in the same millisecond share their offsets. The campaign found that at seed 43, and now avoids it by a wait of 5 ms.
+
+### Kafka
+
+- Keyed snapshots, state machines for groups and producers, DeleteTopics, DeleteGroups, IncrementalAlterConfigs, and the table of frameworks.
+- No log setting refuses Connect's default producers. Listing groups still asks every log. Sarama from 1.41 was only emulated.
+- Guesses from client ids remain for `adminclient-`, Streams' producers, `sarama` and Connect's two producers.
+
+### Tests and structure
+
+- [Review 483](reviews/483-changed-tests.md) lists the tests that became weaker, and the promises that changed. Each should be restored or confirmed.
+- `mvn verify` has no complete run on two cores. On a busy machine it took 13 minutes before the ITs, against a limit of 10.
+- Scripts still get three attempts, which `run-tests` reports as a plain `ok`; its summary counts no skipped classes. `acks-zero-reordered-after-link-stall` depends on a race.
+- Code for nodes and clients before 0.4.0 is not deleted yet. `client` and `client.internal` still form a cycle, and `RetentionState` is not split.
+- Not run on this code: the soak, a campaign of thousands of seeds, all mutants, the promise check, and the external scripts as a whole.
+- A new wire tag needs a line in `wire-tags.txt`, and a new package a position in `PackageDependencyTest`.
+- Features broke where they met: a field for credit in `Appended` defeated a comparison by equality, so Sarama's unstored records were confirmed. Only the whole suite showed it. Run that as soon as changes combine.
 
 ## Promises that gained a condition
 
-Each should be restored or confirmed as a limit. Reviews [303](reviews/303-changed-tests.md), [331](reviews/331-changed-tests.md) and [341](reviews/341-changed-tests.md) list them. The exception for drained nodes is
-now a known issue instead. These conditions of the first review remain:
+Each should be restored or confirmed as a limit. Reviews [303](reviews/303-changed-tests.md), [331](reviews/331-changed-tests.md) and [341](reviews/341-changed-tests.md) list them. These conditions of the first review remain:
 
 - An archive forks once half of the voters lose their markers. A Kafka lookup ignores a cut record whose timestamp is over an hour later.
 - Only kafka-clients and librdkafka 2.14 or later read from their rack. aiokafka on an idle log needs `consumer resume` after a rewind.
@@ -44,17 +91,13 @@ now a known issue instead. These conditions of the first review remain:
 
 [Commands behind a retained record](bugs/cluster/plain-use-stops-log.md) cannot be cut, and a full log on full disks refuses a first snapshot above its quota (entry 234).
 
-## Not done
+## Earlier gaps
 
-- **`KafkaFaultsSuite` can fail CI.** [librdkafka reports error 14](bugs/kafka/librdkafka-fails-offset-fetch-in-outage.md) if an outage follows its assignment. That happened once, on an overloaded machine. `UnavailablePartitionIT` has single calls with a timeout of 4 s.
-- **Runs on the final code:** all mutants, the campaign, the controls of the external scripts, and the promise check's modes with many clients and wrong clocks.
-- **`mvn verify` was not timed on two idle cores.** It took 11:42 on two busy ones, against a limit of 10. Tagging more suites `long` then cut its CPU time by 25% ([340](reviews/340-health-of-the-tests.md)).
 - **Weaker tests:** four of review 331, and three of review 341. Seed 37587 passes because the campaign finishes the upgrade, not by a fix. The exception in `ArchiveIsComplete` should require that the last root is inherited.
   Five classes on limited links pass only with some seeds ([299](reviews/299-seeds-of-the-link-tests.md)). Several new tests were never run without their fix, and not all on real processes were repeated five times.
-- **Rows without any attempt in code:** most of "Kafka clients" (decision 320 argues from the clients' source), most of "Restores", the full store, the pin of a killed restore, the disk quota, readers beyond a proxy's cache,
+- **Rows without any attempt in code:** most of "Kafka clients" (decision 320 argues from the clients' source), most of "Restores", the full store, the pin of a killed restore, the disk quota,
   and the rows on drained nodes, `ok-to-stop`, frequent elections, unreadable decision pages, unclosed sessions and concurrent grants.
-- **Coverage.** No node ran with 20,000 connections or 256 read replicas ([325](measurements/325-remaining-limits.md)). `fault-tests/run-oversized-upgrade` is not in CI. Nobody has run `many-logs` at its full rate, whose row in
-  `docs/performance.md` predates the fix of that benchmark, or the full job with TLS and faults. NFS, directory buckets and lifecycle rules are only documented.
+- **Coverage.** No node ran with 20,000 connections or 256 read replicas ([325](measurements/325-remaining-limits.md)). `fault-tests/run-oversized-upgrade` is not in CI. NFS, directory buckets and lifecycle rules are only documented.
 
 ## Leads of independent tests, not run
 
@@ -66,58 +109,13 @@ now a known issue instead. These conditions of the first review remain:
   `log restore` reserves no offsets of a deleted predecessor. Retiring by cluster id may hit both sites if a copy runs on a former host. A log with a lost partition and a consumer can be deleted only after an eviction.
 - A slow follower may throttle uploads. A check of restores once ended with one request pending.
 
-## Checks
-
-Most ran at a load of 60 to 290 on 32 cores.
-
-| Check | Commit | Result |
-| --- | --- | --- |
-| `.ci/run` | `6d775c5f` | **Failed** once in `ConsumerContractTest`, by [a bug](bugs/interfaces/unannounced-proxy-ends-http-reader.md) that is fixed, and passed once |
-| `.ci/run` | `b48f7265` | **Failed** in a script that shows the open [reordering of `acks=0`](bugs/kafka/acks-zero-reordered-after-link-stall.md). It is now an expected failure |
-| `.ci/run` | `2570802f` | **Failed** in `KafkaFaultsSuite`; see above |
-| `.ci/run` | `1ab83c30` | Maven's part and the browser test passed. **The run was not awaited to its end.** Its scripts passed separately at `2570802f`, the regressions four times; `check-install` passed at `b48f7265` |
-| Soak of an hour, seed 41 | `2570802f` | **Failed:** [a replica stayed in recovery](bugs/cluster/replica-stays-recovering-in-soak.md) in one of 44 rounds, and one node's direct memory grew |
-| The 249 external scripts | `2570802f` | 242, with all 92 of this release's bugs but `payments-revenue-wrong-after-restore`, which failed its setup and passed when repeated. Four are known not to apply, one lacked aiokafka, and `wal-duplicates-hide-durable-entries` fails its setup on 0.3.0 too |
-| Campaign, seeds 50,001 to 60,000 | `68e39e36` | 9,999. Seed 51758 showed [an error of the checker](bugs/archive/checker-expects-manifest-of-fork.md) |
-| Promise check: partitioned logs, quotas, upgrade from 0.3.0 | `2570802f` | Passed. The upgrade's static logs differ in the consumers' Kafka suspensions and tokens, which its power losses of all nodes explain |
-| Promise check: restores | `2570802f` | Passed, with a copy that runs `log resume-kafka`, restarts the Kafka members, and restores the last instance. Unchanged, it fails for lack of those steps |
-| Promise check: a local cluster, and overlapping faults | `2570802f` | **Both missed the deadline of 15 s for a recovery,** with 18 to 49 s at a load above 140, and 11 requests for idle logs were late. The other checks of those histories passed. The same seeds passed at a load below 90 |
-| `run-faults local --seed 10 --duration 2m`; `run-upgrade`; the Kafka ecosystem | `2570802f` | Passed |
-| Promise check: features, seeds 412 to 414 | `68e39e36` | **Two passed.** Seed 413, like 404 before, got `INVALID_ARGUMENT` for a read from one node whose replica had moved. Release 0.3.0 answers the same and the manual says so, but the check rejects it |
-| Promise check: many clients; wrong clocks | `22697ddb` | Passed; only `time_lookup` failed, as its manual expects within the tolerance of 5 s |
-
-## Next: the main job
-
-The full job verified for ten minutes at 60,000/s. **It has never held 150,000/s for that long.** In this order:
-
-1. **A proxy whose readers are all behind should take only its own slots of the live stream.** Its host now needs the stream twice, so those readers never return at 100 MB/s or more.
-2. **Forward in blocks.** Beyond the replicas' caches each proxy's slots cost a scan of the whole stream, and all proxies fall to about 30 MB/s for good. Until then, reconsider waiting for four late peers
-   (entry 211): it took all proxies into that state once.
-3. Choose a leader's successor by its processors too, and size the caches from the machine's memory.
-4. Measure faults and TLS at the full rate, on machines with dedicated cores if there are any.
-
-| Area | Missed | Next |
-| --- | --- | --- |
-| Replication between machines | The rate held with each leader, at a p99 of 30 to 181 ms against 50 | The tail follows the hosts' steal |
-| Full job on limited links | Append p99 37 ms against 15 | Fewer messages between proxies |
-| Overload | Throughput falls by more than 10%, since too many sessions fail together | Let the leader choose them (entry 216) |
-| Append path | `stall`, `peak`, `light`, `cost`; the ceiling on tmpfs is not isolated | Entries 221 and 222 |
-| Failover | Pause 430 ms, a returning rack 41; `catch-up` was not measured with block stripes | Entries 170 to 172 |
-| `fan-out` | Append p99 of 28 and 134 ms | Start no stripes while processors are the limit |
-| Many logs and scale | Every row | The CPU time of an isolated record, 14 to 22 ms on five small nodes. The division of space is not incremental (entry 227) |
-| Archive | 335 MiB of memory; a cold reader gets 1 GB/s | Pooled direct buffers (entry 197) |
-
 ## Unexplained
 
 - With TLS, one run took 44% more CPU time than release 0.2.0, and delivered six times later (entry 222).
 - A librdkafka consumer once got no assignment for 90 s. One emulated run with a killed follower had an election.
-- Resident memory rose by up to 196 MiB per node in the ten minutes at 60,000/s, and direct memory by 24 MB in the soak.
+- One node's direct memory grew from 125 to 182 MB in a soak of release 0.4.0.
+- Appends twice stopped for 8 to 9 s when two nodes were killed soon after two others had restarted ([482](reviews/482-append-path-test.md)).
 - One run of `conditions` had a p99 of 436 ms, and one of `stall` 1.3 s. Creating thousands of partitions failed twice on overloaded nodes.
-
-## Structure
-
-- A new wire tag needs a line in `wire-tags.txt`, and a new package a position in `PackageDependencyTest`.
-- `client` and `client.internal` still form a cycle.
 
 ## Reproduction scripts that need a change
 
@@ -138,6 +136,16 @@ These use an interface that a fix has changed. Each passes with this change, and
 `second-restore-replays-with-later-settings` must first retire the lost site, since a second restore now asks for `--instance`. `deferred-partition-fences-successor` can no longer set up its
 case, because a partitioned consumer now needs partition 0 to start.
 
-## Working in parallel
+Since lost ranges, these seven fail unchanged. Each passes with this change, which a second model checked:
 
-Nine checkouts exhaust 32 cores and 128 GiB, since the simulation's test JVMs have no heap limit. Most changes touch `wire-tags.txt` and `formats.md`, so merge those early. The tests of `examples` run only with `verify`. Run `simulation` with `-Plong`, and the stock clients with `-Pkafka-clients`, before a merge.
+| Script | Change |
+| --- | --- |
+| `cluster-restore-revives-revoked-admin`, `restore-drops-current-token` | Add `--allow-missing` |
+| `refused-restore-blocks-archive-deletion` | Add `--successor`, and expect the trim to reach `next_offset` instead of 3,000 |
+| `power-loss-during-restore-empties-partitions` | Expect one range per partition, from the archived end to `commit_offset` |
+| `payments-revenue-wrong-after-restore` | Accept a checkpoint of `next_offset` as well as 4 |
+| `old-client-skips-restored-log`, `time-lookup-skips-archive-after-restore` | Expect the first new record at `next_offset` instead of 10 |
+
+Five infer a loss from a reused offset, so they would now **pass although records are gone**, and must read the records instead: `three-restored-disks-lose-records`,
+`trusted-old-copy-beats-intact-replica`, `stale-witness`, `replaced-host-returns` and `trusted-empty-disk-wins`. They pass with that change.
+`sarama-producer-fails-after-node-kill` must ask Metadata for the broker to kill.
