@@ -43,3 +43,14 @@ Target delays of 15, 20 and 25 ms gave the same throughput on six seeds, and a m
 ## Results
 
 The emulated job with three readers and a burst of three times the load verified on three seeds, with all 60 producers and no election. The quiet half had a p99 of 135, 148 and 123 ms over 75 s, against a target of 100. That was before the last four changes above.
+
+With them, one run of 120 s on seed 1 verified with a quiet p99 of 112 ms and a final delivery p99 of 60, against targets of 100 and 50. Throughput during the burst was not measured by itself;
+at four times the load, the first version committed 29,553/s.
+
+That run shared its machine with the following ones, which alternated with release 0.4.0. The host withheld 77 to 259 processor seconds in each pair, so `stall` was overloaded for both
+and shows nothing about its target. The newer build includes other changes.
+
+| Shortened workload, in ms | 0.4.0 | `30f832a4` |
+| --- | --- | --- |
+| `light`, p50 | 4.3, 3.3, 3.7 | 2.8, 3.6, 2.8 |
+| `stall`, p99 | 3,647, 667, 4,874 | 587, 2,511, 4,203 |

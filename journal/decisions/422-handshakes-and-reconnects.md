@@ -14,7 +14,7 @@ The first two were rejected by reasoning. `HandshakeQueue` starts 32 at a time, 
 clients have often given up. A started handshake is closed for another only after 1 s. With 16,384 open files, the 3,000 clients needed 4,901 attempts, in one run of the first version.
 
 The first version kept 512 started handshakes for 3 s each. An independent model-run test sent 600 hellos a second that then stalled, and only 13 of 50 other clients connected
-within 3 s; the former rule had served all. With 1,024 for 1 s, the same happens only above 1,000 a second. A limit per address would end it.
+within 3 s; the former rule had served all. With 1,024 for 1 s, the same happens only above 1,000 a second. A limit per address would end it. On a loaded machine, the 3,000 clients then needed 8,498 attempts.
 
 ## Reconnects
 
