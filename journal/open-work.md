@@ -46,8 +46,8 @@ What is unfinished, unexplained or next. Disk format 5 is the only new version o
 ### Restores and sites
 
 - Declared succession (`--successor` on restores, one class for the lineage), a site restored whole, `leader-racks`, and timeouts that follow the round trips. Entries [440](decisions/440-lost-ranges.md) and [441](decisions/441-named-successor-and-missing-logs.md) say how the first two fit.
-- A mutant that ignores the schedule of start offsets survived, and was deleted. It needs a test with stale markers. `restore-accepts-bare-offset` was not run after its scenario changed.
-- Two histories that start in the same millisecond share their offsets. The campaign found that at seed 43, and now avoids it by a wait of 5 ms.
+- No scripted test restores one backup twice with markers that lack the first restore.
+- Two histories that start in the same millisecond share their offsets. The campaign found that at seed 43, and exempts only a start that two running histories share.
 
 ### Kafka
 
@@ -59,7 +59,7 @@ What is unfinished, unexplained or next. Disk format 5 is the only new version o
 
 - [Review 483](reviews/483-changed-tests.md) lists the tests that became weaker, and the promises that changed. Each should be restored or confirmed.
 - `mvn verify` has no complete run on two cores. On a busy machine it took 13 minutes before the ITs, against a limit of 10.
-- Scripts still get three attempts, which `run-tests` reports as a plain `ok`; its summary counts no skipped classes. `acks-zero-reordered-after-link-stall` depends on a race.
+- Scripts still get three attempts, which `run-tests` reports as a plain `ok`; its summary counts no skipped classes, and an import error in a known issue's script counts as its bug. `acks-zero-reordered-after-link-stall` depends on a race.
 - Code for nodes and clients before 0.4.0 is not deleted yet. `client` and `client.internal` still form a cycle, and `RetentionState` is not split.
 - Not run on this code: the soak, a campaign of thousands of seeds, all mutants, the promise check, and the external scripts as a whole.
 - A new wire tag needs a line in `wire-tags.txt`, and a new package a position in `PackageDependencyTest`.

@@ -39,3 +39,4 @@
 | [480 The block cache under faults](480-block-cache-test.md) | Three faults of proxies, and no wrong byte |
 | [481 Lost ranges under restores](481-lost-ranges-test.md) | Five restores that reused offsets |
 | [482 The append path under overload](482-append-path-test.md) | Unfair queues, and no loss |
+| [483 Changed tests](483-changed-tests.md) | Eleven weaker tests, mostly about time |

@@ -35,6 +35,7 @@ import io.tidemark.simulation.runtime.Trace;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -75,6 +76,7 @@ public final class ArchiveRun {
   private final List<ArchivedHistory> runningHistories = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
   private final OffsetsAreUnique offsetChecker = new OffsetsAreUnique();
+  private final Map<ArchivedHistory, Integer> historyIds = new IdentityHashMap<>();
   private @Nullable ArchivedHistory appendingHistory;
   private long nextCheckNanos;
   private int siteCount;
@@ -155,12 +157,20 @@ public final class ArchiveRun {
           value + " has the offset " + offset + " in a log with " + lostRanges);
       history.values().put(offset, value);
       appendingHistory = null;
-      offsetChecker.recordValue(offset, value,
-          lostRanges.findDenseStartOffset(offset + 1) <= history.hiddenRestoreOffset());
+      long startOffset = lostRanges.findDenseStartOffset(offset + 1);
+      if (offset == startOffset && !lostRanges.ranges().isEmpty()) {
+        offsetChecker.recordStart(getHistoryId(history), offset,
+            runningHistories.stream().map(this::getHistoryId).collect(Collectors.toSet()));
+      }
+      offsetChecker.recordValue(getHistoryId(history), offset, value, startOffset <= history.hiddenRestoreOffset());
       recordCoverage(ArchiveAction.APPEND_AFTER_SECOND_LOST_RANGE, lostRanges.ranges().size() > 1);
       runFor(random.drawNanos(0.1, 200));
     }
     return true;
+  }
+
+  private int getHistoryId(ArchivedHistory history) {
+    return historyIds.computeIfAbsent(history, _ -> historyIds.size());
   }
 
   /** Moves the consumer and publishes a snapshot first, as the cut requires. */
@@ -307,9 +317,6 @@ public final class ArchiveRun {
 
   /** Restores any instance on a new site. It is a drill if the instance's own site still runs. */
   private boolean restoreLog(boolean endsAtOffset) {
-    // Running histories that start in one millisecond share their offsets, so a disk restore must choose its own first.
-    runningHistories.forEach(this::awaitState);
-    runFor(Duration.ofMillis(5).toNanos());
     List<Manifest> sources = createReader().listManifests(LOG_NAME).stream()
         .filter(manifest -> checker.getReportedEndOffset(manifest.keys()) == manifest.getRange().endOffset())
         .toList();
