@@ -3,7 +3,7 @@
 
 1. Its process pauses for 2.5 s during a send without a key. The retry gets a probe, which names node 3 for one partition.
    kafkajs caches that. The producer has not used a key so far.
-2. The leadership of one partition moves to node 2, which thereby becomes the single broker for kafkajs.
+2. Both leaderships move to node 2, which thereby becomes the single broker for kafkajs.
 3. It sends records with keys for both partitions, and node 2 is stopped with SIGTERM after its response, as in a rolling restart.
 
 The hidden leader makes kafkajs abort the first attempt after it has listed node 3. The second attempt stores the records through
@@ -75,6 +75,7 @@ def send_records(cluster: Cluster, topic: str) -> tuple[int, dict]:
         stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
     try:
         require(producer.stdout.readline() == "ready\n", "the first records were not sent")
+        transfer_leadership(cluster, topic, 0, 2)
         transfer_leadership(cluster, topic, 1, 2)
         result = json.loads(producer.communicate("continue\n", 60)[0])
     finally:
