@@ -30,6 +30,8 @@ What is unfinished, unexplained or next. Disk format 5 is the only new version o
 
 ### Appends
 
+- **One of three ten-minute runs of the full job had an append p99 of 203 ms,** against 33 and 36, from slow episodes of several seconds. The cause is unknown ([470](measurements/470-full-job-on-blocks.md#two-runs-on-a-second-set-of-machines)).
+- `burst` misses its quiet p99, 112 ms against 100, and the reconnect storm takes 23 s against 10. No real Kafka, HTTP or 0.4.0 producer was measured for its share.
 - **Choose a successor by its spare processors and links.** After a paused leader, the slowest machine led, and appends were 1 to 3 s late for 30 s ([470](measurements/470-full-job-on-blocks.md)).
 - The median append is 1.6 to 1.9 times the probe's. Its stages were not measured again, and producers that send to a relay were not tried.
 - The trials of direct sends are still a timer. `PartitionedSession` ignores its share when it admits records.
@@ -47,7 +49,7 @@ What is unfinished, unexplained or next. Disk format 5 is the only new version o
 
 - Declared succession (`--successor` on restores, one class for the lineage), a site restored whole, `leader-racks`, and timeouts that follow the round trips. Entries [440](decisions/440-lost-ranges.md) and [441](decisions/441-named-successor-and-missing-logs.md) say how the first two fit.
 - No scripted test restores one backup twice with markers that lack the first restore.
-- Two histories that start in the same millisecond share their offsets. The campaign found that at seed 43, and exempts only a start that two running histories share.
+- Two histories that start in the same millisecond share their offsets. The campaign found that at seed 43, and exempts only that pair of histories. A second model rejected a first, wider exemption, and has not read this one.
 
 ### Kafka
 
@@ -58,6 +60,8 @@ What is unfinished, unexplained or next. Disk format 5 is the only new version o
 ### Tests and structure
 
 - [Review 483](reviews/483-changed-tests.md) lists the tests that became weaker, and the promises that changed. Each should be restored or confirmed.
+- `.ci/run` took 17 minutes on 32 cores with some other load, against an aim of 15. First move Error Prone out of the build.
+- `kafkajs-cached-probe-stores-send-twice` now moves both partitions. It showed its bug in three of three runs, and its control passes; no second model has read that edit.
 - `mvn verify` has no complete run on two cores. On a busy machine it took 13 minutes before the ITs, against a limit of 10.
 - Scripts still get three attempts, which `run-tests` reports as a plain `ok`; its summary counts no skipped classes, and an import error in a known issue's script counts as its bug. `acks-zero-reordered-after-link-stall` depends on a race.
 - Code for nodes and clients before 0.4.0 is not deleted yet. `client` and `client.internal` still form a cycle, and `RetentionState` is not split.

@@ -88,3 +88,21 @@ No session failed. Each pause lasted 5 s. The figures include coinciding disk st
 
 The paused leader's successor was the slowest machine: as a follower, its loop had been 40 to 49% busy where the others' were 27 to 37%. The longest time without
 any acknowledgement was 351 ms, so the election was quick and the backlog was not. Choosing a successor by its spare processors is the next step.
+
+## Two runs on a second set of machines
+
+Commit `a1b313c4` adds the proxies' final scheduler, the leader's queue by finish tags, and lost ranges. Both runs lasted 620 s on fresh data directories, had the same
+leader by chance, and verified. The clock uncertainty was 50 ms in each.
+
+| Seed | Append p50; p99; p99.9; slowest | Delivery p50; p99; slowest | Servers' egress, MB/s |
+| --- | --- | --- | --- |
+| 1 | 9.4; **203**; 1,156; 1,757 | 36; **309**; 1,977 | 786 |
+| 2 | 8.1; 33; 162; 254 | 28; 108; 553 | 784 |
+| The probe afterwards, with that leader, for 44 s | 5.0 to 5.6; 18, 19, 38 and 137 by producer machine | | |
+
+**The first run misses both targets, and its cause is unknown.** In its first six minutes it had episodes of 1 to 6 s, in which a producer machine's median rose to 50 to 130 ms and its p99
+to 1.7 s. Its last four minutes look like the second run. No machine reported steal, every server had 4.8 idle cores or more on average, and no thread was above 55%. Run 8 had the same seed
+and no such episode. The probe did not run during the episodes, so a slower network and the code that changed since run 8 both remain possible. The next run should poll the
+followers' offsets throughout, and alternate with `c77303eb`.
+
+The median delivery rose from 20 to 28 and 36 ms, probably by the proxies' longer loop turns; the clocks cannot resolve that.
