@@ -76,7 +76,7 @@ public final class ArchiveRun {
   private final List<ArchivedHistory> runningHistories = new ArrayList<>();
   private final List<Backup> backups = new ArrayList<>();
   private final OffsetsAreUnique offsetChecker = new OffsetsAreUnique();
-  private final Map<ArchivedHistory, Integer> historyIds = new IdentityHashMap<>();
+  private final IdentityHashMap<ArchivedHistory, Integer> historyIds = new IdentityHashMap<>();
   private @Nullable ArchivedHistory appendingHistory;
   private long nextCheckNanos;
   private int siteCount;
