@@ -49,7 +49,7 @@ What is unfinished, unexplained or next. Disk format 5 is the only new version o
 
 - Declared succession (`--successor` on restores, one class for the lineage), a site restored whole, `leader-racks`, and timeouts that follow the round trips. Entries [440](decisions/440-lost-ranges.md) and [441](decisions/441-named-successor-and-missing-logs.md) say how the first two fit.
 - No scripted test restores one backup twice with markers that lack the first restore.
-- Two histories that start in the same millisecond share their offsets. The campaign found that at seed 43, and exempts only that pair of histories. A second model rejected a first, wider exemption, and has not read this one.
+- Two histories that start in the same millisecond share their offsets. The campaign found that at seed 43, and exempts only that pair of histories. A second model found that as strict as the promise, but it should also compare their start times, and exempt only that range.
 
 ### Kafka
 
@@ -61,7 +61,7 @@ What is unfinished, unexplained or next. Disk format 5 is the only new version o
 
 - [Review 483](reviews/483-changed-tests.md) lists the tests that became weaker, and the promises that changed. Each should be restored or confirmed.
 - `.ci/run` took 17 minutes on 32 cores with some other load, against an aim of 15. First move Error Prone out of the build.
-- `kafkajs-cached-probe-stores-send-twice` now moves both partitions. It showed its bug in three of three runs, and its control passes; no second model has read that edit.
+- `kafkajs-cached-probe-stores-send-twice` now moves both partitions. It showed its bug in three of three runs, and its control passes. A second model found it as strict, and noted that it compares only counts.
 - `mvn verify` has no complete run on two cores. On a busy machine it took 13 minutes before the ITs, against a limit of 10.
 - Scripts still get three attempts, which `run-tests` reports as a plain `ok`; its summary counts no skipped classes, and an import error in a known issue's script counts as its bug. `acks-zero-reordered-after-link-stall` depends on a race.
 - Code for nodes and clients before 0.4.0 is not deleted yet. `client` and `client.internal` still form a cycle, and `RetentionState` is not split.

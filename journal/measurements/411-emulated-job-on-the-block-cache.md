@@ -41,3 +41,14 @@ The proxies take about 70% of their earlier time, where half was the aim. The tu
 runs were made. The cost follows wakeups and not bytes: at ten times the rate, on separate machines, a proxy took 0.7 to 1.4
 cores, against about 0.5 here. No profile was taken. The append p99 is three times its target of 12 with either release;
 entry 304 found that threads wait for a core on this machine.
+
+## A killed proxy
+
+A congested reader of a proxy on another host now fetches blocks, which the readers of its process share. The two builds ran alternately, with seeds 1 to 3.
+
+| Build | Result | Delivery p99 | Append p99; slowest |
+| --- | --- | --- | --- |
+| Before (`a1b313c4`) | 112 of 120 readers finished, each time | 12,714, 13,697, 13,173 | 45, 39, 43; 100, 101, 103 |
+| After (`102e962e`) | Verified, each time | 134, 270, 399 | 43, 39, 108; 103, 259, 287 |
+
+The nodes then send a second copy, and two of the three slowest appends rose. Whether that or coinciding stalls caused it was not separated.
